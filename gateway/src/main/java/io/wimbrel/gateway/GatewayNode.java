@@ -96,10 +96,15 @@ public final class GatewayNode implements Node {
             computeMemoryBytes(config.gatewayMemoryMib(), heapBytes),
             limits.admissionTimeout(),
             ReadRetryPolicy.createDefault(config.dataPieces()));
-    var subscribers = new ClusterSubscriberDirectory(view);
+    var subscribers = new ClusterSubscriberDirectory(view, context.metadata());
     var handler =
         new S3Handler(
-            subscribers, new RemoteShards(context.metadata()), store, limits, context.metrics());
+            subscribers,
+            config.s3Domain(),
+            new RemoteShards(context.metadata()),
+            store,
+            limits,
+            context.metrics());
     Endpoint address = context.listenAddress();
     if (config.s3CertificateFile().isEmpty()) {
       startServer(

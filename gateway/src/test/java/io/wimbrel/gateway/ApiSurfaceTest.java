@@ -42,11 +42,12 @@ class ApiSurfaceTest {
   /** For each implemented operation, the pattern of the fields that it implements. */
   private static final Map<String, String> SUPPORTED_FIELDS =
       Map.ofEntries(
-          Map.entry("listBuckets", "Prefix|MaxBuckets"),
+          Map.entry("listBuckets", "Prefix|MaxBuckets|ContinuationToken"),
           Map.entry("getBucketLocation", ""),
           Map.entry("getBucketVersioning", ""),
           Map.entry("headBucket", ""),
           Map.entry("createBucket", ""),
+          Map.entry("deleteBucket", ""),
           Map.entry("listObjects", "Marker|MaxKeys" + LISTING),
           Map.entry("listObjectsV2", "ContinuationToken|StartAfter|FetchOwner|MaxKeys" + LISTING),
           Map.entry("getObject", READ),

@@ -3,6 +3,7 @@ package io.wimbrel.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.Status;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.wimbrel.gateway.api.GatewayLimits;
@@ -11,9 +12,13 @@ import io.wimbrel.gateway.auth.SubscriberDirectory;
 import io.wimbrel.gateway.storage.EpochHolds;
 import io.wimbrel.gateway.storage.ObjectStore;
 import io.wimbrel.gateway.storage.ReadRetryPolicy;
+import io.wimbrel.protocol.cluster.OwnedBucket;
+import io.wimbrel.protocol.cluster.SubscriberRecords;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.EpochLease;
 import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.protocol.v1.SubscriberChange;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -25,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.awaitility.Awaitility;
@@ -70,18 +76,37 @@ final class GatewayFixture implements AutoCloseable {
   final S3Client client;
   final ObjectStore store;
   volatile boolean leaderReachable = true;
+  volatile int featureLevel = FeatureLevels.getSupportedLevel();
+  volatile Function<SubscriberChange, Subscriber> changeHandler =
+      _ -> {
+        throw Status.UNAVAILABLE.asRuntimeException();
+      };
 
   private final class FixedSubscribers implements SubscriberDirectory {
     @Override
     public Optional<Subscriber> findByAccessKey(String accessKeyId) {
       return subscribers.values().stream()
-          .filter(subscriber -> subscriber.getAccessKeyId().equals(accessKeyId))
+          .filter(subscriber -> SubscriberRecords.findKey(subscriber, accessKeyId).isPresent())
           .findFirst();
     }
 
     @Override
-    public boolean containsBucket(String bucket) {
-      return subscribers.containsKey(bucket);
+    public Optional<OwnedBucket> findBucket(String name) {
+      return subscribers.values().stream()
+          .flatMap(owner ->
+              SubscriberRecords.findBucket(owner, name).stream()
+                  .map(bucket -> new OwnedBucket(owner, bucket)))
+          .findFirst();
+    }
+
+    @Override
+    public int getFeatureLevel() {
+      return featureLevel;
+    }
+
+    @Override
+    public Subscriber commitChange(SubscriberChange change) {
+      return changeHandler.apply(change);
     }
   }
 
@@ -107,7 +132,7 @@ final class GatewayFixture implements AutoCloseable {
         new GatewayServer(
             new InetSocketAddress("127.0.0.1", 0),
             sslContext,
-            new S3Handler(new FixedSubscribers(), namespace, store, limits, metrics),
+            new S3Handler(new FixedSubscribers(), "localhost", namespace, store, limits, metrics),
             () -> leaderReachable,
             Duration.ofSeconds(3));
     endpoint =

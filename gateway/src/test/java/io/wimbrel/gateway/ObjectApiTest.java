@@ -386,7 +386,8 @@ class ObjectApiTest {
         () -> client.deleteObject(request -> request.bucket(BUCKET).key("key").ifMatch("other")));
     assertS3Error(
         "NotImplemented", () -> client.listObjectVersions(request -> request.bucket(BUCKET)));
-    assertS3Error("NotImplemented", () -> client.deleteBucket(request -> request.bucket(BUCKET)));
+    assertS3Error(
+        "NotImplemented", () -> client.deleteBucketPolicy(request -> request.bucket(BUCKET)));
     assertThat(gateway.getContent("key")).isEqualTo(content);
   }
 

@@ -1,36 +1,72 @@
 package io.wimbrel.gateway.api;
 
+import io.grpc.StatusRuntimeException;
+import io.wimbrel.gateway.auth.Caller;
+import io.wimbrel.gateway.auth.SubscriberDirectory;
+import io.wimbrel.gateway.http.GatewayException;
 import io.wimbrel.gateway.http.S3Error;
 import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.gateway.http.XmlElement;
 import io.wimbrel.gateway.http.XmlWriter;
 import io.wimbrel.gateway.storage.Bucket;
+import io.wimbrel.gateway.storage.PageReader;
+import io.wimbrel.protocol.cluster.SubscriberRecords;
+import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.v1.BucketRecord;
+import io.wimbrel.protocol.v1.ListUploadsRequest;
+import io.wimbrel.protocol.v1.ListUploadsResponse;
+import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.protocol.v1.SubscriberChange;
+import io.wimbrel.protocol.v1.UploadInfo;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 
-/** Operations on the bucket itself, which exists exactly as long as its subscriber. */
+/** Lists, describes, creates and deletes buckets. */
 final class BucketOperations {
   private static final String REGION = "us-east-1";
+  private static final int MAX_PAGE_BUCKETS = 10_000;
+  private static final int ABORT_PAGE_UPLOADS = 32;
 
-  private BucketOperations() {}
+  private final SubscriberDirectory subscribers;
 
+  BucketOperations(SubscriberDirectory subscribers) {
+    this.subscribers = subscribers;
+  }
+
+  /** The continuation token is the last name of the previous page. */
   static void listBuckets(Exchange exchange) throws IOException {
-    // Every valid page size holds the caller's only bucket.
-    S3Request.parseInteger(
-        "max-buckets", exchange.request().parameters().getOrDefault("max-buckets", "1"), 1, 10_000);
-    Bucket bucket = exchange.getBucket();
+    S3Request request = exchange.request();
+    long pageSize =
+        request.hasParameter("max-buckets")
+            ? S3Request.parseInteger(
+                "max-buckets", request.getParameter("max-buckets"), 1, MAX_PAGE_BUCKETS)
+            : MAX_PAGE_BUCKETS;
+    Caller caller = exchange.getBucket().getCaller();
+    List<BucketRecord> buckets =
+        SubscriberRecords.listBuckets(caller.subscriber()).stream()
+            .filter(bucket ->
+                caller.mayUseBucket(bucket.getName())
+                    && bucket.getName().startsWith(request.getParameter("prefix"))
+                    && bucket.getName().compareTo(request.getParameter("continuation-token")) > 0)
+            .sorted(Comparator.comparing(BucketRecord::getName))
+            .toList();
+    List<BucketRecord> page = buckets.stream().limit(pageSize).toList();
     XmlWriter document = XmlWriter.startDocument("ListAllMyBucketsResult");
-    addOwner(document, "Owner", bucket);
+    addOwner(document, "Owner", exchange.getBucket());
     document
-        .addElement("Prefix", exchange.request().parameters().get("prefix"))
+        .addElement("Prefix", request.parameters().get("prefix"))
+        .addElement(
+            "ContinuationToken", page.size() < buckets.size() ? page.getLast().getName() : null)
         .startElement("Buckets");
-    if (bucket.getName().startsWith(exchange.request().getParameter("prefix"))) {
+    for (BucketRecord bucket : page) {
       document
           .startElement("Bucket")
           .addElement("Name", bucket.getName())
-          .addTime("CreationDate", bucket.getCreatedAtMs());
+          .addTime("CreationDate", bucket.getCreatedAtMs())
+          .endElement();
     }
     exchange.response().sendXml(document);
   }
@@ -45,28 +81,109 @@ final class BucketOperations {
     exchange.response().sendXml(XmlWriter.startDocument("VersioningConfiguration"));
   }
 
-  /** Succeeds for the caller's own bucket, as us-east-1 does, unless it is to be configured. */
-  static void createBucket(Exchange exchange) throws IOException {
-    S3Request request = exchange.request();
-    boolean hasBody =
-        request.findHeader("transfer-encoding") != null
-            || !request.headers().getOrDefault("content-length", "0").equals("0");
-    List<XmlElement> settings =
-        hasBody
-            ? exchange.readDocument(
-                "CreateBucketConfiguration",
-                exchange.body().getChecksumAlgorithm(),
-                XmlElement::children,
-                Function.identity())
-            : List.of();
-    for (XmlElement setting : settings) {
-      if (!setting.name().equals("LocationConstraint")
-          || !Set.of("", REGION).contains(setting.text())) {
+  /**
+   * Returns the new bucket. If the caller already has it, returns nothing and succeeds, as
+   * us-east-1 does, unless it is to be configured.
+   */
+  Optional<Bucket> createBucket(Exchange exchange) throws IOException {
+    String name = exchange.request().address().bucket();
+    Caller caller = exchange.getBucket().getCaller();
+    Optional<XmlElement> setting = findUnsupportedSetting(exchange);
+    if (SubscriberRecords.findBucket(caller.subscriber(), name).isPresent()) {
+      if (setting.isPresent()) {
         throw S3Error.BUCKET_ALREADY_OWNED_BY_YOU.createException(
-            "bucket %s exists, and %s was not applied"
-                .formatted(exchange.getBucket().getName(), setting.name()));
+            "bucket %s exists, and %s was not applied".formatted(name, setting.get().name()));
       }
+      return Optional.empty();
     }
+    caller.checkFullAccess("");
+    if (setting.isPresent()) {
+      throw setting.get().name().equals("LocationConstraint")
+          ? S3Error.INVALID_LOCATION_CONSTRAINT.createException(
+              "LocationConstraint must be empty or " + REGION)
+          : S3Error.NOT_IMPLEMENTED.createException(setting.get().name() + " is not supported");
+    }
+    requireFeatureLevel();
+    var bucket = BucketRecord.newBuilder().setName(name).setCreatedAtMs(System.currentTimeMillis());
+    Subscriber changed =
+        commitChange(caller, SubscriberChange.newBuilder().setCreateBucket(bucket));
+    exchange.response().setHeader("Location", "/" + name);
+    return SubscriberRecords.findBucket(changed, name).map(exchange.getBucket()::openSibling);
+  }
+
+  /** Closing the bucket first keeps a concurrent upload from being lost. */
+  void deleteBucket(Exchange exchange) {
+    requireFeatureLevel();
+    Bucket bucket = exchange.getBucket();
+    try {
+      bucket.closeBucket();
+    } catch (GatewayException e) {
+      if (e.getError() != S3Error.BUCKET_HAS_UPLOADS) {
+        throw e;
+      }
+      abortUploads(exchange);
+      bucket.closeBucket();
+    }
+    commitChange(
+        bucket.getCaller(), SubscriberChange.newBuilder().setDeleteBucket(bucket.getBucketId()));
+    exchange.response().setStatus(204);
+  }
+
+  private static void abortUploads(Exchange exchange) {
+    var request = ListUploadsRequest.newBuilder();
+    try (PageReader pages = exchange.store().openPageReader(exchange.requester())) {
+      ListUploadsResponse page;
+      do {
+        page = pages.listUploads(request.setMaxEntries(ABORT_PAGE_UPLOADS));
+        for (UploadInfo upload : page.getUploadsList()) {
+          request.setKeyMarker(upload.getInfo().getKey()).setUploadIdMarker(upload.getUploadId());
+          exchange.getBucket().abortUpload(upload.getInfo().getKey(), upload.getUploadId());
+        }
+      } while (page.getTruncated());
+    }
+  }
+
+  private void requireFeatureLevel() {
+    if (subscribers.getFeatureLevel() < FeatureLevels.LEVEL_4) {
+      throw S3Error.NOT_IMPLEMENTED.createException(
+          "creating and deleting buckets needs feature level 4, but the cluster has level "
+              + subscribers.getFeatureLevel());
+    }
+  }
+
+  private Subscriber commitChange(Caller caller, SubscriberChange.Builder change) {
+    try {
+      return subscribers.commitChange(
+          change.setSubscriberId(caller.subscriber().getSubscriberId()).build());
+    } catch (StatusRuntimeException e) {
+      S3Error error =
+          switch (e.getStatus().getCode()) {
+            case INVALID_ARGUMENT -> S3Error.INVALID_BUCKET_NAME;
+            case ALREADY_EXISTS -> S3Error.BUCKET_ALREADY_EXISTS;
+            case OUT_OF_RANGE -> S3Error.TOO_MANY_BUCKETS;
+            case NOT_FOUND -> S3Error.INVALID_ACCESS_KEY_ID;
+            default -> throw e;
+          };
+      throw error.createException(String.valueOf(e.getStatus().getDescription()));
+    }
+  }
+
+  private static Optional<XmlElement> findUnsupportedSetting(Exchange exchange) throws IOException {
+    S3Request request = exchange.request();
+    if (request.findHeader("transfer-encoding") == null
+        && request.headers().getOrDefault("content-length", "0").equals("0")) {
+      return Optional.empty();
+    }
+    return exchange.readDocument(
+        "CreateBucketConfiguration",
+        exchange.body().getChecksumAlgorithm(),
+        XmlElement::children,
+        settings ->
+            settings.stream()
+                .filter(setting ->
+                    !setting.name().equals("LocationConstraint")
+                        || !Set.of("", REGION).contains(setting.text()))
+                .findFirst());
   }
 
   static void headBucket(Exchange exchange) {
@@ -74,10 +191,11 @@ final class BucketOperations {
   }
 
   static void addOwner(XmlWriter document, String elementName, Bucket bucket) {
+    String ownerName = bucket.getCaller().subscriber().getName();
     document
         .startElement(elementName)
-        .addElement("ID", bucket.getName())
-        .addElement("DisplayName", bucket.getName())
+        .addElement("ID", ownerName)
+        .addElement("DisplayName", ownerName)
         .endElement();
   }
 }

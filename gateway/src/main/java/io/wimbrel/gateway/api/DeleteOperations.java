@@ -1,11 +1,13 @@
 package io.wimbrel.gateway.api;
 
+import io.wimbrel.gateway.http.GatewayException;
 import io.wimbrel.gateway.http.ObjectAddress;
 import io.wimbrel.gateway.http.S3Error;
 import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.gateway.http.XmlElement;
 import io.wimbrel.gateway.http.XmlWriter;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -35,14 +37,29 @@ final class DeleteOperations {
   /** Reserves the response first, so that SlowDown means that nothing has changed. */
   private static Exchange.ReservedDocument deleteBatch(Exchange exchange, Batch batch) {
     XmlWriter document = XmlWriter.startDocument("DeleteResult");
-    if (!batch.quiet()) {
-      batch
-          .keys()
-          .forEach(key -> document.startElement("Deleted").addElement("Key", key).endElement());
+    List<String> allowedKeys = new ArrayList<>();
+    for (String key : batch.keys()) {
+      try {
+        exchange.getBucket().getCaller().checkFullAccess(key);
+      } catch (GatewayException e) {
+        document
+            .startElement("Error")
+            .addElement("Key", key)
+            .addElement("Code", e.getError().getCode())
+            .addElement("Message", e.getMessage())
+            .endElement();
+        continue;
+      }
+      allowedKeys.add(key);
+      if (!batch.quiet()) {
+        document.startElement("Deleted").addElement("Key", key).endElement();
+      }
     }
     Exchange.ReservedDocument response = exchange.reserveDocument(document.finishDocument());
     try {
-      exchange.getBucket().deleteFiles(batch.keys());
+      if (!allowedKeys.isEmpty()) {
+        exchange.getBucket().deleteFiles(allowedKeys);
+      }
       return response;
     } catch (RuntimeException e) {
       response.memory().close();

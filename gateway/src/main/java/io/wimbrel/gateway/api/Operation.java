@@ -6,7 +6,7 @@ import java.util.Set;
 
 /** The supported S3 operations. A request is routed to the first that matches it. */
 enum Operation {
-  LIST_BUCKETS("GET", Scope.SERVICE, "", "prefix max-buckets"),
+  LIST_BUCKETS("GET", Scope.SERVICE, "", "prefix max-buckets continuation-token"),
   GET_BUCKET_LOCATION("GET", Scope.BUCKET, "location", ""),
   GET_BUCKET_VERSIONING("GET", Scope.BUCKET, "versioning", ""),
   LIST_MULTIPART_UPLOADS(
@@ -22,6 +22,7 @@ enum Operation {
   LIST_OBJECTS("GET", Scope.BUCKET, "", "prefix delimiter encoding-type max-keys marker"),
   HEAD_BUCKET("HEAD", Scope.BUCKET, "", ""),
   CREATE_BUCKET("PUT", Scope.BUCKET, "", ""),
+  DELETE_BUCKET("DELETE", Scope.BUCKET, "", ""),
   DELETE_OBJECTS("POST", Scope.BUCKET, "delete", ""),
   CREATE_MULTIPART_UPLOAD("POST", Scope.OBJECT, "uploads", ""),
   COMPLETE_MULTIPART_UPLOAD("POST", Scope.OBJECT, "uploadId", ""),
@@ -89,6 +90,10 @@ enum Operation {
             .formatted(request.method(), scope, request.parameters().keySet()));
   }
 
+  boolean acceptsParameter(String name) {
+    return optionalParameters.contains(name);
+  }
+
   boolean acceptsBody() {
     return switch (this) {
       case PUT_OBJECT, UPLOAD_PART, COMPLETE_MULTIPART_UPLOAD, DELETE_OBJECTS, CREATE_BUCKET ->
@@ -146,7 +151,7 @@ enum Operation {
     // "null" is the version id of every object in an unversioned bucket.
     boolean supported =
         name.equals(selectingParameter)
-            || optionalParameters.contains(name)
+            || acceptsParameter(name)
             || COMMON_PARAMETERS.contains(name)
             || (name.equals("versionId") && value.equals("null"))
             || isPresignedChecksumMode(name, value);

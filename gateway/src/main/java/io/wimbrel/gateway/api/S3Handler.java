@@ -15,6 +15,7 @@ import io.wimbrel.gateway.storage.Requester;
 import io.wimbrel.gateway.storage.ShardCaller;
 import io.wimbrel.gateway.storage.VersionChangedException;
 import io.wimbrel.gateway.storage.WriteEpochCache;
+import io.wimbrel.protocol.v1.BucketRecord;
 import io.wimbrel.transfer.TransferException;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -41,6 +42,8 @@ public final class S3Handler extends Handler.Abstract {
   private final ObjectStore store;
   private final GatewayLimits limits;
   private final GatewayMetrics metrics;
+  private final String domain;
+  private final BucketOperations buckets;
   private final ReadOperations reads;
   private final WriteOperations writes;
   private final RequestSlots slots;
@@ -48,8 +51,10 @@ public final class S3Handler extends Handler.Abstract {
   /** Bounds the failed requests that wait for their bodies, which hold buffers but no slot. */
   private final Semaphore discardPermits;
 
+  /** A request to the host BUCKET.domain addresses that bucket. */
   public S3Handler(
       SubscriberDirectory subscribers,
+      String domain,
       ShardCaller shards,
       ObjectStore store,
       GatewayLimits limits,
@@ -62,6 +67,8 @@ public final class S3Handler extends Handler.Abstract {
     slots = new RequestSlots(limits);
     discardPermits = new Semaphore(limits.maxRequests());
     metrics = new GatewayMetrics(registry, slots::getActiveCount, store);
+    this.domain = domain;
+    buckets = new BucketOperations(subscribers);
     reads = new ReadOperations(metrics);
     writes = new WriteOperations(authorizer, metrics);
   }
@@ -80,21 +87,22 @@ public final class S3Handler extends Handler.Abstract {
     GatewayException failure = null;
     try {
       slots.acquireGatewaySlot();
-      S3Request request = S3Request.parseRequest(httpRequest);
-      Authenticator.Result caller =
+      S3Request request = S3Request.parseRequest(httpRequest, domain);
+      Authenticator.Result signed =
           authenticator.authenticateRequest(request, connection.openRequestBody());
       Operation operation = Operation.routeRequest(request);
       operationName = operation.name();
+      BucketRecord record = authorizer.authorizeRequest(signed.caller(), operation, request);
       var bucket =
-          new Bucket(shards, epochs, caller.subscriber(), authenticator::checkKey, connection);
-      authorizer.checkOperation(operation, bucket, request.address().bucket());
+          new Bucket(
+              shards, epochs, signed.caller(), record, authenticator::refreshCaller, connection);
       SupportedHeaders.checkHeaders(operation, request);
       if (operation.reportsEncryption()) {
         response.setHeader(SupportedHeaders.ENCRYPTION_HEADER, SupportedHeaders.ENCRYPTION);
       }
       var requester = new Requester(bucket, connection, operation == Operation.GET_OBJECT);
       try (var _ = operation.replacesData() ? bucket.startWrite() : null) {
-        admitRequest(operation, new Exchange(request, caller.body(), response, requester, store));
+        admitRequest(operation, new Exchange(request, signed.body(), response, requester, store));
       }
     } catch (IOException | RuntimeException e) {
       failure = translateFailure(e, requestId);
@@ -119,14 +127,15 @@ public final class S3Handler extends Handler.Abstract {
     if (copies || operation == Operation.COMPLETE_MULTIPART_UPLOAD) {
       connection.setKeepAlive(exchange.response()::sendKeepAliveIfDue);
     }
-    slots.acquireBucketSlot(exchange.getBucket().getName(), connection::awaitResult);
+    String subscriberName = exchange.getBucket().getCaller().subscriber().getName();
+    slots.acquireBucketSlot(subscriberName, connection::awaitResult);
     try (var _ =
         copies || operation == Operation.GET_OBJECT
             ? store.holdPieces(exchange.getBucket())
             : null) {
       executeOperation(operation, exchange);
     } finally {
-      slots.releaseBucketSlot(exchange.getBucket().getName());
+      slots.releaseBucketSlot(subscriberName);
     }
   }
 
@@ -139,7 +148,8 @@ public final class S3Handler extends Handler.Abstract {
       case GET_BUCKET_LOCATION -> BucketOperations.getLocation(exchange);
       case GET_BUCKET_VERSIONING -> BucketOperations.getVersioning(exchange);
       case HEAD_BUCKET -> BucketOperations.headBucket(exchange);
-      case CREATE_BUCKET -> BucketOperations.createBucket(exchange);
+      case CREATE_BUCKET -> buckets.createBucket(exchange);
+      case DELETE_BUCKET -> buckets.deleteBucket(exchange);
       case LIST_OBJECTS ->
           exchange.sendListing(pages -> ListOperations.listObjects(exchange, pages));
       case LIST_OBJECTS_V2 ->

@@ -11,6 +11,7 @@ import io.wimbrel.gateway.http.S3Error;
 import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.gateway.http.S3Response;
 import io.wimbrel.gateway.http.XmlWriter;
+import io.wimbrel.gateway.storage.Bucket;
 import io.wimbrel.gateway.storage.CopySource;
 import io.wimbrel.gateway.storage.ObjectTarget;
 import io.wimbrel.gateway.storage.PartTarget;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 /** The operations that store bytes: PutObject, UploadPart, CopyObject and UploadPartCopy. */
 final class WriteOperations {
   private static final String SOURCE_HEADER_PREFIX = "x-amz-copy-source-";
+
+  private record LocatedSource(Bucket bucket, GetFileResponse file) {}
 
   private final BucketAuthorizer authorizer;
   private final GatewayMetrics metrics;
@@ -65,8 +68,14 @@ final class WriteOperations {
       throw S3Error.INVALID_ARGUMENT.createException(
           "x-amz-metadata-directive must be COPY or REPLACE, but was " + directive);
     }
-    GetFileResponse source = locateSource(exchange);
-    if (directive.equals("REPLACE") && changesOnlyMetadata(exchange, source.getInfo())) {
+    LocatedSource located = locateSource(exchange);
+    GetFileResponse source = located.file();
+    boolean replacesSource =
+        located.bucket().getBucketId() == exchange.getBucket().getBucketId()
+            && source.getInfo().getKey().equals(exchange.getKey());
+    if (directive.equals("REPLACE")
+        && replacesSource
+        && changesOnlyMetadata(exchange, source.getInfo())) {
       replaceMetadata(exchange, source.getInfo());
       return;
     }
@@ -76,12 +85,12 @@ final class WriteOperations {
       algorithm =
           ChecksumAlgorithm.findAlgorithms(sourceAttributes).stream().findFirst().orElse(null);
     }
-    boolean replacesSource = source.getInfo().getKey().equals(exchange.getKey());
     WriteCondition condition = Preconditions.parseWriteCondition(request);
     try {
       storeCopy(
           exchange,
-          new CopySource(source, new ByteRange(0, source.getInfo().getSize()), algorithm),
+          new CopySource(
+              located.bucket(), source, new ByteRange(0, source.getInfo().getSize()), algorithm),
           createObjectTarget(
               exchange,
               directive.equals("COPY") ? sourceAttributes : request.headers(),
@@ -115,9 +124,13 @@ final class WriteOperations {
   void copyPart(Exchange exchange) throws IOException {
     PartTarget target = createPartTarget(exchange);
     ChecksumAlgorithm algorithm = fetchUploadAlgorithm(exchange);
-    GetFileResponse source = locateSource(exchange);
-    ByteRange range = parseSourceRange(exchange.request(), source.getInfo().getSize());
-    storeCopy(exchange, new CopySource(source, range, algorithm), target, "CopyPartResult");
+    LocatedSource source = locateSource(exchange);
+    ByteRange range = parseSourceRange(exchange.request(), source.file().getInfo().getSize());
+    storeCopy(
+        exchange,
+        new CopySource(source.bucket(), source.file(), range, algorithm),
+        target,
+        "CopyPartResult");
   }
 
   private void storeBody(Exchange exchange, WriteTarget target) throws IOException {
@@ -144,8 +157,7 @@ final class WriteOperations {
         source
             .getAttributesOrDefault(ChecksumAlgorithm.TYPE_HEADER, "")
             .equals(ChecksumAlgorithm.COMPOSITE);
-    return source.getKey().equals(exchange.getKey())
-        && Preconditions.parseWriteCondition(exchange.request())
+    return Preconditions.parseWriteCondition(exchange.request())
             .equals(WriteCondition.getDefaultInstance())
         && (algorithm == null || source.containsAttributes(algorithm.getHeaderName()))
         && !(requestsChecksum && composite);
@@ -176,7 +188,7 @@ final class WriteOperations {
     exchange.response().sendXml(document);
   }
 
-  private GetFileResponse locateSource(Exchange exchange) {
+  private LocatedSource locateSource(Exchange exchange) {
     S3Request request = exchange.request();
     String[] pathAndQuery = request.getHeader("x-amz-copy-source").split("\\?", 2);
     if (pathAndQuery.length == 2 && !pathAndQuery[1].equals("versionId=null")) {
@@ -188,15 +200,17 @@ final class WriteOperations {
       throw S3Error.INVALID_ARGUMENT.createException(
           "x-amz-copy-source must be BUCKET/KEY, but was " + pathAndQuery[0]);
     }
-    authorizer.checkAccess(exchange.getBucket(), address.bucket());
+    Bucket destination = exchange.getBucket();
+    Bucket bucket =
+        destination.openSibling(authorizer.authorizeSource(destination.getCaller(), address));
     GetFileResponse source =
-        exchange.store().locateObject(exchange.getBucket(), address.key(), ByteRange.FIRST_BYTE);
+        exchange.store().locateObject(bucket, address.key(), ByteRange.FIRST_BYTE);
     Preconditions.checkUnchanged(request, SOURCE_HEADER_PREFIX, source.getInfo());
     if (!Preconditions.isModified(request, SOURCE_HEADER_PREFIX, source.getInfo())) {
       throw S3Error.PRECONDITION_FAILED.createException(
           "x-amz-copy-source-if-none-match or -if-modified-since does not hold");
     }
-    return source;
+    return new LocatedSource(bucket, source);
   }
 
   private static ByteRange parseSourceRange(S3Request request, long sourceSize) {

@@ -4,7 +4,7 @@ import io.wimbrel.gateway.http.GatewayException;
 import io.wimbrel.gateway.http.PercentEncoding;
 import io.wimbrel.gateway.http.S3Error;
 import io.wimbrel.gateway.http.S3Request;
-import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.protocol.cluster.SubscriberRecords;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.Map;
@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 /** Authenticates a request from its headers alone, before any of its body is read. */
 public final class Authenticator {
   /** The caller, and the body that its signature covers. */
-  public record Result(Subscriber subscriber, SignedBody body) {}
+  public record Result(Caller caller, SignedBody body) {}
 
   private static final Pattern WHITESPACE = Pattern.compile("[ \\t]+");
 
@@ -49,26 +49,30 @@ public final class Authenticator {
                 request
                     .parameters()
                     .getOrDefault("X-Amz-Content-Sha256", SignedBody.UNSIGNED_PAYLOAD));
-    Subscriber subscriber = getSubscriber(authorization.accessKeyId());
+    Caller caller = getCaller(authorization.accessKeyId());
     var signatures =
         new SignatureChain(
-            subscriber.getSecretAccessKey(), authorization.timestamp(), authorization.scope());
+            caller.key().getSecretAccessKey(), authorization.timestamp(), authorization.scope());
     signatures.verifyRequest(
         createCanonicalRequest(request, authorization, payloadHash), authorization.signature());
-    return new Result(subscriber, new SignedBody(request, rawBody, payloadHash, signatures));
+    return new Result(caller, new SignedBody(request, rawBody, payloadHash, signatures));
   }
 
-  /** Throws InvalidAccessKeyId unless the key of an earlier result still belongs to subscriber. */
-  public void checkKey(Subscriber subscriber) {
-    Subscriber current = getSubscriber(subscriber.getAccessKeyId());
-    if (current.getSubscriberId() != subscriber.getSubscriberId()) {
+  /** Returns the current records of an earlier result's caller, or throws InvalidAccessKeyId. */
+  public Caller refreshCaller(Caller caller) {
+    Caller current = getCaller(caller.key().getAccessKeyId());
+    if (current.subscriber().getSubscriberId() != caller.subscriber().getSubscriberId()) {
       throw createUnknownKeyException();
     }
+    return current;
   }
 
-  private Subscriber getSubscriber(String accessKeyId) {
+  private Caller getCaller(String accessKeyId) {
     return subscribers
         .findByAccessKey(accessKeyId)
+        .flatMap(subscriber ->
+            SubscriberRecords.findKey(subscriber, accessKeyId)
+                .map(key -> new Caller(subscriber, key)))
         .orElseThrow(Authenticator::createUnknownKeyException);
   }
 

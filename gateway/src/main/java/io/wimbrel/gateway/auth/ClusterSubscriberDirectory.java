@@ -2,20 +2,26 @@ package io.wimbrel.gateway.auth;
 
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
+import io.wimbrel.protocol.cluster.OwnedBucket;
+import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.protocol.v1.SubscriberChange;
+import io.wimbrel.protocol.v1.SubscriberServiceGrpc;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks subscribers up in the cluster view. An unknown key waits for the next refresh, so a new key
- * works at once, and all unknown keys of one interval share one metadata read. So does every key
- * while the view is older than MAX_SNAPSHOT_AGE, which bounds how long a revoked key works.
+ * Looks subscribers up in the cluster view. An unknown key or bucket waits for the next refresh, so
+ * a new one works at once, and all such requests of one interval share one metadata read. So does
+ * every key while the view is older than MAX_SNAPSHOT_AGE, which bounds how long a revoked key
+ * works.
  */
 public final class ClusterSubscriberDirectory implements SubscriberDirectory {
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(100);
@@ -28,17 +34,24 @@ public final class ClusterSubscriberDirectory implements SubscriberDirectory {
   private final Supplier<ClusterSnapshot> snapshot;
   private final Supplier<Duration> snapshotAge;
   private final Supplier<CompletableFuture<?>> refresher;
+  private final Function<SubscriberChange, CompletableFuture<Subscriber>> changeSender;
   private @Nullable CompletableFuture<?> scheduledRefresh;
   private long nextRefreshNanos = System.nanoTime();
 
-  public ClusterSubscriberDirectory(ClusterView view) {
-    this(view::getSnapshot, view::getSnapshotAge, view::refreshSnapshot);
+  public ClusterSubscriberDirectory(ClusterView view, MetadataClient metadata) {
+    this(
+        view::getSnapshot,
+        view::getSnapshotAge,
+        view::refreshSnapshot,
+        change -> metadata.callCluster(SubscriberServiceGrpc.getChangeSubscriberMethod(), change));
   }
 
   ClusterSubscriberDirectory(
       Supplier<ClusterSnapshot> snapshot,
       Supplier<Duration> snapshotAge,
-      Supplier<CompletableFuture<?>> refresher) {
+      Supplier<CompletableFuture<?>> refresher,
+      Function<SubscriberChange, CompletableFuture<Subscriber>> changeSender) {
+    this.changeSender = changeSender;
     this.snapshot = snapshot;
     this.snapshotAge = snapshotAge;
     this.refresher = refresher;
@@ -46,19 +59,26 @@ public final class ClusterSubscriberDirectory implements SubscriberDirectory {
 
   @Override
   public Optional<Subscriber> findByAccessKey(String accessKeyId) {
-    if (snapshotAge.get().compareTo(MAX_SNAPSHOT_AGE) < 0) {
-      Optional<Subscriber> subscriber = findInSnapshot(accessKeyId);
-      if (subscriber.isPresent()) {
-        return subscriber;
-      }
-    }
-    Rpcs.await(scheduleRefresh());
-    return findInSnapshot(accessKeyId);
+    return findRecord(current -> current.findSubscriberByAccessKey(accessKeyId));
   }
 
   @Override
-  public boolean containsBucket(String bucket) {
-    return snapshot.get().findSubscriber(bucket) != null;
+  public Optional<OwnedBucket> findBucket(String name) {
+    return findRecord(current -> current.findBucket(name));
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return snapshot.get().getFeatureLevel();
+  }
+
+  @Override
+  public Subscriber commitChange(SubscriberChange change) {
+    Subscriber changed = Rpcs.await(changeSender.apply(change));
+    if (snapshot.get().getVersion() < changed.getVersion()) {
+      Rpcs.await(refresher.get());
+    }
+    return changed;
   }
 
   /** Waits for the next shared refresh, so anonymous probes cannot overload the cluster group. */
@@ -69,8 +89,15 @@ public final class ClusterSubscriberDirectory implements SubscriberDirectory {
             .completeOnTimeout(false, READINESS_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
   }
 
-  private Optional<Subscriber> findInSnapshot(String accessKeyId) {
-    return Optional.ofNullable(snapshot.get().findSubscriberByAccessKey(accessKeyId));
+  private <T> Optional<T> findRecord(Function<ClusterSnapshot, @Nullable T> lookup) {
+    if (snapshotAge.get().compareTo(MAX_SNAPSHOT_AGE) < 0) {
+      T record = lookup.apply(snapshot.get());
+      if (record != null) {
+        return Optional.of(record);
+      }
+    }
+    Rpcs.await(scheduleRefresh());
+    return Optional.ofNullable(lookup.apply(snapshot.get()));
   }
 
   private synchronized CompletableFuture<?> scheduleRefresh() {

@@ -1,6 +1,8 @@
 package io.wimbrel.gateway.auth;
 
+import io.wimbrel.protocol.cluster.OwnedBucket;
 import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.protocol.v1.SubscriberChange;
 import java.util.Optional;
 
 /** The current subscribers; deleted ones are absent. */
@@ -8,5 +10,11 @@ public interface SubscriberDirectory {
   /** May block to confirm the answer, and throws UNAVAILABLE if it cannot. */
   Optional<Subscriber> findByAccessKey(String accessKeyId);
 
-  boolean containsBucket(String bucket);
+  /** Confirms that a bucket is absent as {@link #findByAccessKey} does. */
+  Optional<OwnedBucket> findBucket(String name);
+
+  int getFeatureLevel();
+
+  /** Returns the changed record once this directory has it. Throws the cluster group's status. */
+  Subscriber commitChange(SubscriberChange change);
 }

@@ -2,12 +2,26 @@ package io.wimbrel.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** A path-style address. The key is empty for a bucket; both are empty for the service. */
+import com.google.common.base.Ascii;
+
+/** The key is empty for a bucket; both are empty for the service. */
 public record ObjectAddress(String bucket, String key) {
   private static final int MAX_KEY_BYTES = 1024;
 
   public ObjectAddress {
     checkKeyLength(key);
+  }
+
+  /**
+   * Takes the bucket from hostHeader if that is BUCKET.domain, with any port, and otherwise from
+   * path, which starts with a slash.
+   */
+  public static ObjectAddress parseTarget(String hostHeader, String path, String domain) {
+    String host = Ascii.toLowerCase(hostHeader.split(":", 2)[0]);
+    String suffix = "." + domain;
+    return host.length() > suffix.length() && host.endsWith(suffix)
+        ? new ObjectAddress(host.substring(0, host.length() - suffix.length()), path.substring(1))
+        : parsePath(path);
   }
 
   /** Splits a decoded path, whose leading slash is optional. The key is never normalized. */

@@ -8,14 +8,18 @@ public enum S3Error {
   ACCESS_DENIED("AccessDenied", 403),
   AUTHORIZATION_HEADER_MALFORMED("AuthorizationHeaderMalformed", 400),
   BAD_DIGEST("BadDigest", 400),
+  BUCKET_ALREADY_EXISTS("BucketAlreadyExists", 409),
   BUCKET_ALREADY_OWNED_BY_YOU("BucketAlreadyOwnedByYou", 409),
+  BUCKET_NOT_EMPTY("BucketNotEmpty", 409),
   ENTITY_TOO_LARGE("EntityTooLarge", 400),
   ENTITY_TOO_SMALL("EntityTooSmall", 400),
   INCOMPLETE_BODY("IncompleteBody", 400),
   INTERNAL_ERROR("InternalError", 500),
   INVALID_ACCESS_KEY_ID("InvalidAccessKeyId", 403),
   INVALID_ARGUMENT("InvalidArgument", 400),
+  INVALID_BUCKET_NAME("InvalidBucketName", 400),
   INVALID_DIGEST("InvalidDigest", 400),
+  INVALID_LOCATION_CONSTRAINT("InvalidLocationConstraint", 400),
   INVALID_PART("InvalidPart", 400),
   INVALID_PART_NUMBER("InvalidPartNumber", 416),
   INVALID_PART_ORDER("InvalidPartOrder", 400),
@@ -40,6 +44,10 @@ public enum S3Error {
   SERVICE_UNAVAILABLE("ServiceUnavailable", 503),
   SIGNATURE_DOES_NOT_MATCH("SignatureDoesNotMatch", 403),
   SLOW_DOWN("SlowDown", 503),
+  TOO_MANY_BUCKETS("TooManyBuckets", 400),
+
+  /** A bucket without objects has an open multipart upload. */
+  BUCKET_HAS_UPLOADS("BucketNotEmpty", 409),
 
   /** Hosts went offline between their confirmation of a chunk's pieces and its commit. */
   TOO_FEW_LIVE_PIECES("ServiceUnavailable", 503);

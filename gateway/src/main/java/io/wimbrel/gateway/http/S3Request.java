@@ -17,8 +17,11 @@ public record S3Request(
     Map<String, String> parameters,
     Map<String, String> headers) {
 
-  /** Parses a request that arrived through {@link OpaqueTargetConnectionFactory}. */
-  public static S3Request parseRequest(Request request) {
+  /**
+   * Parses a request that arrived through {@link OpaqueTargetConnectionFactory}. The host
+   * BUCKET.domain names a bucket.
+   */
+  public static S3Request parseRequest(Request request, String domain) {
     String[] target = OpaqueTargetConnectionFactory.getTarget(request).split("\\?", 2);
     if (!target[0].startsWith("/")) {
       throw S3Error.INVALID_URI.createException("path must start with '/', but was " + target[0]);
@@ -34,7 +37,7 @@ public record S3Request(
     return new S3Request(
         request.getMethod(),
         path,
-        ObjectAddress.parsePath(path),
+        ObjectAddress.parseTarget(headers.getOrDefault("host", ""), path, domain),
         target.length == 2 ? parseQuery(target[1]) : Map.of(),
         headers);
   }

@@ -4,13 +4,17 @@ import com.google.common.collect.Comparators;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.wimbrel.gateway.auth.Caller;
 import io.wimbrel.gateway.http.ClientConnection;
 import io.wimbrel.gateway.http.GatewayException;
 import io.wimbrel.gateway.http.PercentEncoding;
 import io.wimbrel.gateway.http.S3Error;
+import io.wimbrel.protocol.cluster.SubscriberRecords;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.AccessKey;
 import io.wimbrel.protocol.v1.AppendChunksRequest;
 import io.wimbrel.protocol.v1.BeginUploadRequest;
+import io.wimbrel.protocol.v1.BucketRecord;
 import io.wimbrel.protocol.v1.CompleteUploadRequest;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.FileInfo;
@@ -42,8 +46,9 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 
-/** One subscriber's namespace. Every request carries that subscriber's id, and no other. */
+/** One bucket, as one caller uses it. Every request carries that bucket's id, and no other. */
 public final class Bucket {
   /** Exceeds the time to safety of a mass outage. A client that gives up ends the wait earlier. */
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(5);
@@ -51,28 +56,39 @@ public final class Bucket {
   private static final Duration MIN_COMPLETION_DELAY = Duration.ofMillis(250);
   private static final Duration MAX_COMPLETION_DELAY = Duration.ofSeconds(2);
 
+  /** The rejections of a shard whose codes are not those of S3. */
+  private static final Map<String, S3Error> SHARD_ERRORS =
+      Map.of(
+          "TooFewLivePieces",
+          S3Error.TOO_FEW_LIVE_PIECES,
+          "BucketHasUploads",
+          S3Error.BUCKET_HAS_UPLOADS);
+
   private final ShardCaller shards;
   private final WriteEpochCache epochs;
-  private final Subscriber subscriber;
+  private final Caller caller;
+  private final BucketRecord record;
   private final OrderedWrite write;
-  private final Consumer<Subscriber> keyCheck;
+  private final UnaryOperator<Caller> callerRefresher;
   private final ClientConnection connection;
 
   /**
-   * keyCheck precedes every write that saves data, because a client can delay its body beyond a
-   * revocation.
+   * callerRefresher precedes every write that saves data, because a client can delay its body
+   * beyond a revocation or a change of state or quota.
    */
   public Bucket(
       ShardCaller shards,
       WriteEpochCache epochs,
-      Subscriber subscriber,
-      Consumer<Subscriber> keyCheck,
+      Caller caller,
+      BucketRecord record,
+      UnaryOperator<Caller> callerRefresher,
       ClientConnection connection) {
     this.connection = connection;
     this.epochs = epochs;
-    this.keyCheck = keyCheck;
+    this.callerRefresher = callerRefresher;
     this.shards = shards;
-    this.subscriber = subscriber;
+    this.caller = caller;
+    this.record = record;
     write =
         new OrderedWrite(
             () ->
@@ -83,6 +99,22 @@ public final class Bucket {
             connection);
   }
 
+  /** Opens the first bucket of subscriber, with read access. */
+  Bucket(
+      ShardCaller shards,
+      WriteEpochCache epochs,
+      Subscriber subscriber,
+      Consumer<Subscriber> unused,
+      ClientConnection connection) {
+    this(
+        shards,
+        epochs,
+        new Caller(subscriber, AccessKey.getDefaultInstance()),
+        SubscriberRecords.getFirstBucket(subscriber),
+        UnaryOperator.identity(),
+        connection);
+  }
+
   /**
    * Call it, without waiting for anything, when a request that replaces or deletes data arrives.
    */
@@ -91,16 +123,25 @@ public final class Bucket {
     return write;
   }
 
-  public String getName() {
-    return subscriber.getName();
+  /** Returns another bucket of the same subscriber. */
+  public Bucket openSibling(BucketRecord sibling) {
+    return new Bucket(shards, epochs, caller, sibling, callerRefresher, connection);
   }
 
-  public long getCreatedAtMs() {
-    return subscriber.getCreatedAtMs();
+  public Caller getCaller() {
+    return caller;
+  }
+
+  public String getName() {
+    return record.getName();
+  }
+
+  public int getBucketId() {
+    return record.getBucketId();
   }
 
   int getShardId() {
-    return subscriber.getShardId();
+    return caller.subscriber().getShardId();
   }
 
   WriteEpoch getWriteEpoch() {
@@ -206,6 +247,7 @@ public final class Bucket {
         UploadInfo.newBuilder()
             .setUploadId(uploadId)
             .setMultipart(multipart)
+            .setAppendKeyId(caller.isAppendOnly() ? caller.key().getAccessKeyId() : "")
             .setInfo(
                 FileInfo.newBuilder()
                     .setKey(key)
@@ -220,13 +262,17 @@ public final class Bucket {
   UploadInfo getUpload(String key, String uploadId, int maxParts) {
     return callShard(
         NamespaceServiceGrpc.getGetUploadMethod(),
-        createUploadRequest(key, uploadId).toBuilder().setMaxParts(maxParts).build());
+        createUploadRequest(createReadHeader().build(), key, uploadId).toBuilder()
+            .setMaxParts(maxParts)
+            .build());
   }
 
   public UploadInfo getUploadWithoutParts(String key, String uploadId) {
     return callShard(
         NamespaceServiceGrpc.getGetUploadMethod(),
-        createUploadRequest(key, uploadId).toBuilder().setOmitParts(true).build());
+        createUploadRequest(createReadHeader().build(), key, uploadId).toBuilder()
+            .setOmitParts(true)
+            .build());
   }
 
   void appendChunks(String key, String uploadId, AppendChunksRequest.Builder request) {
@@ -281,11 +327,17 @@ public final class Bucket {
                 .getModifiedAtMs());
   }
 
-  /** Skips keyCheck, so that a PUT that a revocation ended can remove its hidden upload. */
+  /** Skips callerRefresher, so that a PUT that a revocation ended can remove its hidden upload. */
   public void abortUpload(String key, String uploadId) {
     callShard(
         NamespaceServiceGrpc.getAbortUploadMethod(),
-        createUploadRequest(createIdentifiedHeader(getWriteEpoch()).build(), key, uploadId));
+        createUploadRequest(
+            createIdentifiedHeader(getWriteEpoch(), caller.subscriber()).build(), key, uploadId));
+  }
+
+  /** Throws BucketNotEmpty, or else makes the shard reject every later write. */
+  public void closeBucket() {
+    callShard(NamespaceServiceGrpc.getCloseSubscriberMethod(), createWriteHeader().build());
   }
 
   private UploadRequest createUploadRequest(String key, String uploadId) {
@@ -298,19 +350,30 @@ public final class Bucket {
   }
 
   private RequestHeader.Builder createReadHeader() {
-    return RequestHeader.newBuilder()
-        .setShardId(getShardId())
-        .setSubscriberId(subscriber.getSubscriberId());
+    return RequestHeader.newBuilder().setShardId(getShardId()).setSubscriberId(getBucketId());
   }
 
   private RequestHeader.Builder createWriteHeader() {
     WriteEpoch epoch = getWriteEpoch();
-    keyCheck.accept(subscriber);
-    return createIdentifiedHeader(epoch);
+    Caller current = callerRefresher.apply(caller);
+    current.checkWriteAccess();
+    return createIdentifiedHeader(epoch, current.subscriber());
   }
 
-  private RequestHeader.Builder createIdentifiedHeader(WriteEpoch epoch) {
+  private RequestHeader.Builder createIdentifiedHeader(WriteEpoch epoch, Subscriber owner) {
     RequestHeader.Builder header = createReadHeader().setRequestId(Rpcs.newRequestId());
+    if (owner.getSubscriberId() != getBucketId()) {
+      header.setOwnerId(owner.getSubscriberId());
+    }
+    if (owner.hasQuotaBytes()) {
+      header.setOwnerQuotaBytes(owner.getQuotaBytes());
+    }
+    if (caller.isAppendOnly()) {
+      header
+          .getAppendRestrictionBuilder()
+          .setAccessKeyId(caller.key().getAccessKeyId())
+          .setMutablePrefix(caller.key().getMutablePrefix());
+    }
     return epoch.hasRequestCount()
         ? header.setObservedRequestCount(epoch.getRequestCount())
         : header;
@@ -340,9 +403,8 @@ public final class Bucket {
 
   private static GatewayException parseRejection(String rejection) {
     String[] codeAndMessage = rejection.split(": ", 2);
-    return (codeAndMessage[0].equals("TooFewLivePieces")
-            ? Optional.of(S3Error.TOO_FEW_LIVE_PIECES)
-            : S3Error.findByCode(codeAndMessage[0]))
+    return Optional.ofNullable(SHARD_ERRORS.get(codeAndMessage[0]))
+        .or(() -> S3Error.findByCode(codeAndMessage[0]))
         .map(error -> error.createException(codeAndMessage[codeAndMessage.length - 1]))
         .orElseGet(() -> S3Error.SERVICE_UNAVAILABLE.createException(rejection));
   }

@@ -7,4 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A range of a stored object, and the algorithm of the checksum to store with its copy. */
 public record CopySource(
-    GetFileResponse file, ByteRange range, @Nullable ChecksumAlgorithm checksumAlgorithm) {}
+    Bucket bucket,
+    GetFileResponse file,
+    ByteRange range,
+    @Nullable ChecksumAlgorithm checksumAlgorithm) {}

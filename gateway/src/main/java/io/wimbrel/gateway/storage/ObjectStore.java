@@ -162,7 +162,10 @@ public final class ObjectStore {
     long bytes = 2 * bytesPerDirection;
     try (var pipeline =
             openPipeline(
-                requester, source.file(), source.range(), createCopyBudget(bytesPerDirection));
+                new Requester(source.bucket(), requester.connection(), false),
+                source.file(),
+                source.range(),
+                createCopyBudget(bytesPerDirection));
         var payload =
             new CopyPayload(
                 source,

@@ -31,7 +31,8 @@ class ClusterSubscriberDirectoryTest {
         new ClusterSubscriberDirectory(
             () -> snapshot,
             age::get,
-            () -> CompletableFuture.failedFuture(Status.UNAVAILABLE.asRuntimeException()));
+            () -> CompletableFuture.failedFuture(Status.UNAVAILABLE.asRuntimeException()),
+            null);
     assertThat(directory.findByAccessKey(subscriber.getAccessKeyId())).isPresent();
 
     age.set(Duration.ofSeconds(60));
@@ -46,7 +47,8 @@ class ClusterSubscriberDirectoryTest {
         new ClusterSubscriberDirectory(
             () -> snapshot,
             () -> Duration.ofHours(1),
-            () -> CompletableFuture.runAsync(() -> snapshot = ClusterSnapshot.EMPTY));
+            () -> CompletableFuture.runAsync(() -> snapshot = ClusterSnapshot.EMPTY),
+            null);
 
     assertThat(directory.findByAccessKey(subscriber.getAccessKeyId())).isEmpty();
   }

@@ -3,7 +3,6 @@ package io.wimbrel.gateway.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
-import io.wimbrel.protocol.v1.Subscriber;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -33,9 +32,7 @@ class BacklogLimitTest {
             Duration.ZERO,
             new MemoryBudget.Grouping(
                 Requester::download, 3, () -> new BacklogLimit(TRANSFER_BYTES, clock)));
-    var requester =
-        new Requester(
-            new Bucket(null, null, Subscriber.getDefaultInstance(), _ -> {}, null), null, true);
+    var requester = new Requester(TestBuckets.createBucket("alice"), null, true);
     Deque<CompletableFuture<Boolean>> running = new ArrayDeque<>();
     for (int index = 0; index < 1000; index++) {
       var transfer = new CompletableFuture<Boolean>();

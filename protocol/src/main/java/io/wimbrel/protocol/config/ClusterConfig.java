@@ -29,6 +29,7 @@ public record ClusterConfig(
     int workerMemoryMib,
     int gatewayMemoryMib,
     int gatewayDrainS,
+    String s3Domain,
     String s3CertificateFile,
     String s3PrivateKeyFile,
     boolean maintenanceEnabled,
@@ -74,6 +75,10 @@ public record ClusterConfig(
     checkRange("worker_memory_mib", workerMemoryMib, 1, 1 << 20);
     checkRange("gateway_memory_mib", gatewayMemoryMib, 0, 1 << 20);
     checkRange("gateway_drain_s", gatewayDrainS, 0, 3600);
+    if (!s3Domain.matches("[a-z0-9]([a-z0-9.-]*[a-z0-9])?")) {
+      throw new IllegalArgumentException(
+          "s3_domain must be a lower-case host name without a port, but was '" + s3Domain + "'");
+    }
     if (s3CertificateFile.isEmpty() != s3PrivateKeyFile.isEmpty()) {
       throw new IllegalArgumentException(
           "s3_certificate_file and s3_private_key_file must be set together, but were '%s' and '%s'"

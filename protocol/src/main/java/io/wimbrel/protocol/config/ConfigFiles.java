@@ -31,6 +31,7 @@ public final class ConfigFiles {
         "worker_memory_mib": 1024,
         "gateway_memory_mib": 0,
         "gateway_drain_s": 10,
+        "s3_domain": "localhost",
         "s3_certificate_file": "",
         "s3_private_key_file": "",
         "maintenance_enabled": true,
