@@ -55,6 +55,12 @@ public interface PieceLayout {
     return targetMask;
   }
 
+  /** Returns the length of a host's response with a header and the contributions to targetMask. */
+  default int countResponseBytes(long targetMask) {
+    return getFrameOffset(1)
+        + listComputedRuns(0, targetMask).stream().mapToInt(this::getRunBytes).sum();
+  }
+
   /** Returns the runs of the computed frames that are a piece's contributions to targetMask. */
   default List<FrameRun> listComputedRuns(int pieceIndex, long targetMask) {
     var frames = new BitSet();

@@ -123,7 +123,7 @@ public final class ExplainQuery {
     } else if (file.undecodable()) {
       return new Diagnosis(
           "unavailable",
-          "Pieces rebuilt for one of its chunks fail their checksums. Upload the file again.");
+          "One of its chunks has a damaged key, or its rebuilt pieces fail their checksums. Upload the file again.");
     } else if (state == ChunkState.CHUNK_STATE_STARTED) {
       return new Diagnosis("started", "A worker is repairing it now.");
     } else if (health > config.repairThreshold()

@@ -54,7 +54,8 @@ public final class HealthQuery {
   /**
    * An entry with its least healthy children or chunks.
    *
-   * @param undecodable a chunk of this file is unavailable after repeated checksum mismatches
+   * @param undecodable a chunk of this file is unavailable after repeated checksum mismatches, or
+   *     because its key is damaged
    * @param misplacedChunks this file's chunks with pieces to move to a less used provider
    * @param requiredProviderCap the lowest cap, from max_pieces_per_provider, that this file meets
    * @param openUpload the entry is an open upload: less healthy than the saved file, or without one

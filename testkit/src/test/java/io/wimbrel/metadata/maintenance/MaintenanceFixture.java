@@ -10,6 +10,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.ReedSolomonCodec;
+import io.wimbrel.codec.WrappedKey;
 import io.wimbrel.metadata.fixtures.UnreplicatedLog;
 import io.wimbrel.metadata.maintenance.audit.Auditor;
 import io.wimbrel.metadata.maintenance.audit.WorstChunkChecks;
@@ -45,6 +46,7 @@ import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Alert;
+import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
@@ -90,7 +92,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A real shard over an unreplicated log, real hosts and a fake cluster group, with 2-of-4 coding.
+ * A real shard over an unreplicated log, real hosts and a fake cluster group, by default with
+ * 2-of-4 coding.
  */
 final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -99,11 +102,10 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   @FunctionalInterface
   interface RequestInterceptor {
     /** Returns the response to a call of the named client method, or null to send the request. */
-    @Nullable CompletableFuture<?> interceptRequest(
-        String method, int hostId, List<Object> arguments);
+    @Nullable Object interceptRequest(String method, int hostId, List<Object> arguments);
   }
 
-  final ClusterConfig config = createConfig();
+  final ClusterConfig config;
   final AtomicLong timeNanos = new AtomicLong();
   final HostControlClient control;
   final MaintenanceContext context;
@@ -142,14 +144,19 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
   private final NettyHostClient client = new NettyHostClient(eventLoops, NetworkInterceptors.NONE);
-  private final ChunkCodecFactory codecs =
-      new ChunkCodecFactory(config.toErasureScheme(), new byte[32]);
+  private final ChunkCodecFactory codecs;
   private final List<byte[]> commands = new ArrayList<>();
   private volatile ClusterSnapshot snapshot = ClusterSnapshot.EMPTY;
   private ShardStateMachine stateMachine;
   private ShardReplica replica;
 
   MaintenanceFixture(Path directory) {
+    this(directory, createConfig());
+  }
+
+  MaintenanceFixture(Path directory, ClusterConfig config) {
+    this.config = config;
+    codecs = new ChunkCodecFactory(config.toErasureScheme(), new byte[32]);
     this.directory = directory;
     process =
         LocalHostProcess.start(
@@ -320,15 +327,37 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
         NewChunk.newBuilder()
             .setChunkId(chunkId)
             .setSalt(ByteString.copyFrom(salt))
-            .setLength(length)
-            .setEpoch(shard.getWriteEpoch());
+            .setLength(length);
+    return storePieces(chunk, pieces, hostIds);
+  }
+
+  /** As {@link #storeChunk}, in a fixture with 10-of-30 coding. */
+  NewChunk storeProductMatrixChunk(long chunkId, int... hostIds) {
+    byte[] plaintext = new byte[3000];
+    WrappedKey key = codecs.generateKey();
+    var chunk =
+        NewChunk.newBuilder()
+            .setChunkId(chunkId)
+            .setCode(ChunkCode.CHUNK_CODE_PRODUCT_MATRIX)
+            .setWrappedKey(ByteString.copyFrom(key.bytes()))
+            .setKeyVersion(key.masterKeyVersion())
+            .setLength(plaintext.length);
+    byte[][] pieces =
+        codecs
+            .createCodec(chunkId, key, plaintext.length)
+            .encodePieces(plaintext, (1L << hostIds.length) - 1);
+    return storePieces(chunk, pieces, hostIds);
+  }
+
+  private NewChunk storePieces(NewChunk.Builder chunk, byte[][] pieces, int[] hostIds) {
+    chunk.setEpoch(shard.getWriteEpoch());
     IntStream.range(0, hostIds.length)
         .filter(index -> hostIds[index] != 0)
         .mapToObj(index ->
             client
                 .writePiece(
                     snapshot.findHost(hostIds[index]),
-                    new PieceKey(0, chunkId, index),
+                    new PieceKey(0, chunk.getChunkId(), index),
                     chunk.getEpoch(),
                     pieces[index],
                     writePriority,

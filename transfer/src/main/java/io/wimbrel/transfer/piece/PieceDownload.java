@@ -383,7 +383,7 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   private void requestContributions(int index, long targetMask, boolean reliable, long nowNanos) {
     List<FrameRun> runs = layout.listComputedRuns(index, targetMask);
     // The header is not among the runs, so that a read of the whole piece does not depend on it.
-    int byteCount = layout.getFrameOffset(1) + runs.stream().mapToInt(layout::getRunBytes).sum();
+    int byteCount = layout.countResponseBytes(targetMask);
     PieceRequest request = beginRead(runs, byteCount, reliable, nowNanos);
     trackResponse(
         request,

@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.maintenance.audit;
 
 import com.google.common.collect.Iterables;
+import io.wimbrel.metadata.maintenance.context.HostConditions;
 import io.wimbrel.metadata.maintenance.context.HostDeadline;
 import io.wimbrel.metadata.maintenance.context.MaintenanceContext;
 import io.wimbrel.metadata.maintenance.context.PieceChecker;
@@ -34,6 +35,9 @@ public record AuditVisit(
   /** Admits a frame of 64 KiB for each of five nodes at 0.11 Mbit/s. */
   static final Duration READ_TIMEOUT = Duration.ofSeconds(25);
 
+  /** One in this many samples of a suspect host is a contribution. */
+  private static final int CONTRIBUTION_INTERVAL = 3;
+
   /**
    * The reads of a visit.
    *
@@ -44,7 +48,17 @@ public record AuditVisit(
       List<PieceLocation> samples,
       Priority priority,
       boolean finalAttempt,
-      @Nullable PieceLocation failedPiece) {}
+      @Nullable PieceLocation failedPiece) {
+    /**
+     * A host can forge what it computes and still serve its stored bytes. Computing reads a whole
+     * piece from its disk, so only a suspect host is asked, and never in a repeated visit.
+     */
+    private boolean readsContribution(PieceLocation piece, int answeredCount) {
+      return answeredCount % CONTRIBUTION_INTERVAL == 1
+          && HostConditions.isSuspect(piece.host())
+          && !priority.isClient();
+    }
+  }
 
   /**
    * Reads the pieces one after another, each with its own timeout, so that a slow link passes, and
@@ -70,7 +84,11 @@ public record AuditVisit(
             ? checker.checkRandomFrame(plan.samples.getFirst(), plan.priority, firstDeadline)
             : null;
     for (PieceLocation piece : Iterables.skip(plan.samples, finalRead == null ? 0 : 1)) {
-      Verdict verdict = Rpcs.await(checker.checkRandomFrame(piece, plan.priority, timers.get()));
+      Verdict verdict =
+          Rpcs.await(
+              plan.readsContribution(piece, answeredCount)
+                  ? checker.checkRandomContribution(piece, plan.priority, timers.get())
+                  : checker.checkRandomFrame(piece, plan.priority, timers.get()));
       if (verdict == Verdict.UNKNOWN) {
         unansweredPieces.add(piece);
         break;

@@ -10,6 +10,7 @@ import io.wimbrel.protocol.chunk.ChunkCodes;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.HostException;
@@ -17,6 +18,7 @@ import io.wimbrel.transfer.host.InventoryClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -81,6 +83,39 @@ public final class PieceChecker {
             client.readPiece(
                 piece.host(), piece.getKey(), start, length, priority, HostClient.NO_DEADLINE),
         frame -> codec.openFrames(run, frame) != null);
+  }
+
+  /** Checks the piece's contribution to a random index, or a frame if the host computes none. */
+  public CompletableFuture<Verdict> checkRandomContribution(
+      PieceLocation piece, Priority priority, HostDeadline deadline) {
+    ChunkCodec codec = tryCreateCodec(piece);
+    if (codec == null
+        || codec.getCode().getSpareMask() == 0
+        || !client.computesContributions(piece.host())) {
+      return checkRandomFrame(piece, priority, deadline);
+    }
+    // The contributions to spare indexes are stored frames.
+    int ordinaryCount = Long.numberOfTrailingZeros(codec.getCode().getSpareMask());
+    int offset = ThreadLocalRandom.current().nextInt(1, ordinaryCount);
+    long targetMask = 1L << (piece.pieceIndex() + offset) % ordinaryCount;
+    int length = codec.getLayout().countResponseBytes(targetMask);
+    return startCheck(
+        piece,
+        deadline,
+        () -> client.readContributions(piece.host(), piece.getKey(), targetMask, length, priority),
+        response -> codec.verifyContributions(piece.pieceIndex(), targetMask, response));
+  }
+
+  /** Returns why the wrapped key of record cannot be used, if it has such a key. */
+  public Optional<String> findKeyProblem(ChunkRecord record) {
+    try {
+      if (!record.getWrappedKey().isEmpty()) {
+        ChunkCodes.createCodec(codecs, record);
+      }
+      return Optional.empty();
+    } catch (IllegalArgumentException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
   }
 
   public CompletableFuture<Verdict> checkWholePiece(PieceLocation piece, HostDeadline deadline) {

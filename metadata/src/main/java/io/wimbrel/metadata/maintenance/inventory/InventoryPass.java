@@ -62,6 +62,7 @@ public final class InventoryPass {
   final AdoptableChunks adoptableChunks;
   final SpareRelease spareRelease;
   final @Nullable EarlyExpiry earlyExpiry;
+  final @Nullable DamagedKeys damagedKeys;
   private final ReconciliationSchedule schedule;
   private final Supplier<Long> committedFence;
   private final InventorySlots.PassQueue slots;
@@ -75,7 +76,7 @@ public final class InventoryPass {
       ReconciliationSchedule schedule,
       Options options,
       List<HostRecord> hosts) {
-    this(context, shard, schedule, options, hosts, null);
+    this(context, shard, schedule, options, hosts, null, null);
   }
 
   InventoryPass(
@@ -84,8 +85,10 @@ public final class InventoryPass {
       ReconciliationSchedule schedule,
       Options options,
       List<HostRecord> hosts,
-      @Nullable EarlyExpiry earlyExpiry) {
+      @Nullable EarlyExpiry earlyExpiry,
+      @Nullable DamagedKeys damagedKeys) {
     this.earlyExpiry = earlyExpiry;
+    this.damagedKeys = damagedKeys;
     this.context = context;
     this.shard = shard;
     this.schedule = schedule;

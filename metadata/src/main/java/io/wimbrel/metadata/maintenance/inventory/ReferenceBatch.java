@@ -64,10 +64,16 @@ final class ReferenceBatch implements AutoCloseable {
             if (earlyExpiry != null) {
               earlyExpiry.addChunk(record);
             }
+            if (pass.damagedKeys != null) {
+              pass.damagedKeys.checkChunk(chunkIndex, record);
+            }
             return true;
           });
       if (earlyExpiry != null) {
         earlyExpiry.finishScan();
+      }
+      if (pass.damagedKeys != null) {
+        pass.damagedKeys.updateHealth();
       }
       return batch;
     } catch (RuntimeException e) {

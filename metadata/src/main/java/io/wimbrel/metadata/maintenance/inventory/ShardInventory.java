@@ -62,6 +62,7 @@ public final class ShardInventory implements ShardListener {
   private final Shard shard;
   private final Predicate<HostStatus> auditCheck;
   private final LongSupplier clockNanos;
+  private final DamagedKeys damagedKeys;
 
   /** Held from the start of a pass over all hosts until its last host has ended. */
   private final Semaphore passPermit = new Semaphore(1);
@@ -78,6 +79,7 @@ public final class ShardInventory implements ShardListener {
     this.context = context;
     this.shard = shard;
     this.clockNanos = clockNanos;
+    damagedKeys = new DamagedKeys(shard, context.checker());
     term = new TermState();
   }
 
@@ -272,7 +274,7 @@ public final class ShardInventory implements ShardListener {
       InventoryPass.Options options, List<HostRecord> hosts) {
     long startNanos = clockNanos.getAsLong();
     return CompletableFuture.completedFuture(
-            new InventoryPass(context, shard, getSchedule(), options, hosts))
+            new InventoryPass(context, shard, getSchedule(), options, hosts, null, damagedKeys))
         .thenCompose(InventoryPass::startScanningPass)
         .whenComplete((report, error) -> logPass(options.mode(), startNanos, report, error));
   }

@@ -134,7 +134,7 @@ final class SpaceReclamation {
         InventoryPass.Options.createFullPass(
             shard, InventoryPassRequest.Mode.COLLECT, Rpcs.await(shard.fenceEpochs(0)), 0);
     var expiry = new EarlyExpiry(context, shard, hostCheck, fence, maxWindow, retainingWindow::set);
-    return new InventoryPass(context, shard, schedule, options, hosts, expiry)
+    return new InventoryPass(context, shard, schedule, options, hosts, expiry, null)
         .startScanningPass()
         .whenComplete((report, error) -> {
           if (error == null) {
