@@ -22,7 +22,7 @@ The options were compared by calculation; only the chosen design was built.
 
 **Load.** Subnets appear without anybody asking for them. With 12 hosts in a second subnet beside 5,000, a cap of 20 would send a third of all pieces to those 12, and uploads would stop when they are full. A region or subnet therefore gets no cap that gives the other hosts more than three times their even share. The alert still names the domain. Providers keep their stricter rule.
 
-**18 or 20.** With 20 pieces in one domain, the loss of one other piece makes the chunk depend on it, and repair starts only at 27. So 18 is better, but with 254 and 103 machines in two subnets it gives the smaller one's hosts 1.38 times the mean, against about 1.2 with 20. The cap is 18 only where it costs no imbalance. Neither cap constrains the pieces that bring a chunk to 20.
+**18 or 20,** superseded by [a margin for large domains](bug-large-domain-without-margin.md). With 20 pieces in one domain, the loss of one other piece makes the chunk depend on it, and repair starts only at 27. So 18 is better, but with 254 and 103 machines in two subnets it gives the smaller one's hosts 1.38 times the mean, against about 1.2 with 20. The cap is 18 only where it costs no imbalance. Neither cap constrains the pieces that bring a chunk to 20.
 
 **Conflicts.** Caps that are each attainable may not be so together. In the review's cluster, a subnet cap of 10 needs 7 pieces at each other provider. The lowest cap rises until a first-fit placement succeeds, and each is then lowered again as far as it can be.
 
@@ -51,11 +51,11 @@ Placing 11 pieces of a chunk among 4,998 hosts on 357 machines, in thread CPU ti
 
 ## Open
 
-- Where levels cross and few hosts share each combination, a placement can reach a dead end that first-fit does not. The piece then exceeds the lowest cap, and its move fails and is postponed.
-- With a cap of 20, a chunk that has lost a piece outside the largest domain depends on that domain until its repair. `dependent_chunks` counts offline pieces, and misses it.
 - After a region returns, moves that could be releases fail until its hosts are checked. The first run had 485 failed grants, and released the pieces 16 s after the return.
 - The history checker takes the caps of a cluster with regions or subnets from `SpreadPolicy`. Only its provider cap is independent.
 
 ## A placement can reach a dead end
 
-A randomized test with overlapping regions and subnets failed once: a chunk had 8 pieces at one provider, against a cap of 7. Its caps left room for 31 pieces, and early choices had filled one region, so no remaining host was within all three caps. Placement never revises a choice. That layout is now an expected failure with 500,000 trials, and two tests check each pair of levels alone.
+A randomized test with overlapping regions and subnets failed once: a chunk had 8 pieces at one provider, against a cap of 7. Its caps left room for 31 pieces, and early choices had filled one region, so no remaining host was within all three caps. Placement never revises a choice. That layout is a test with 500,000 trials.
+
+Placement now looks ahead. Where two or more levels have caps, it accepts a host only if first-fit can still complete the chunk, with the same routine that chose the caps. First-fit succeeds for the empty chunk by the choice of caps, and its own next piece preserves that, so a new chunk always has an acceptable host while its hosts respond. Revising earlier choices was no option, because their writes have begun. An exact test is a three-dimensional matching; first-fit may refuse a host that would have worked.

@@ -69,6 +69,10 @@ final class ChunkStates {
     return true;
   }
 
+  int getRepairThreshold() {
+    return repairThreshold;
+  }
+
   boolean needsRepair(int state) {
     int health = getHealth(state);
     return health != NO_HEALTH

@@ -7,6 +7,12 @@ package io.wimbrel.health;
  * @param misplacedCount chunks that exceed attainableCap
  * @param concentratedCount chunks that exceed the lowest cap, misplaced ones included
  * @param dependentCount chunks that need more than totalPieces - dataPieces pieces in one domain
+ * @param marginalCount chunks that need so many pieces in one domain that they can depend on it
+ *     above repairThreshold, dependent ones included
  */
 public record DomainSpread(
-    int attainableCap, long misplacedCount, long concentratedCount, long dependentCount) {}
+    int attainableCap,
+    long misplacedCount,
+    long concentratedCount,
+    long dependentCount,
+    long marginalCount) {}

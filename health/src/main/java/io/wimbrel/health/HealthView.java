@@ -57,8 +57,11 @@ public interface HealthView {
 
   DomainSpread getSpread(int level);
 
-  /** Lists, ascending from fromChunkIndex inclusive, up to maxCount dependent chunks of level. */
-  int[] listDependentChunks(int level, int fromChunkIndex, int maxCount);
+  /**
+   * Lists, ascending from fromChunkIndex inclusive, up to maxCount chunks that depend on a domain
+   * of level, or would without margin pieces outside it.
+   */
+  int[] listDependentChunks(int level, int margin, int fromChunkIndex, int maxCount);
 
   /** Lists the chunks that need repair only because of {@link #setReadable}. */
   List<ChunkHealth> listReadableChunks();

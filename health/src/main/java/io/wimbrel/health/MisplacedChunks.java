@@ -59,11 +59,17 @@ final class MisplacedChunks {
         attainableCap,
         countChunksAboveCap(level, attainableCap),
         countChunksAboveCap(level, lowestCap),
-        countChunksAboveCap(level, getReadableCap()));
+        countChunksAboveCap(level, getReadableCap()),
+        countChunksAboveCap(level, getMarginCap()));
   }
 
-  int[] listDependentChunks(int level, int fromChunkIndex, int maxCount) {
-    return requiredCaps.listChunks(limitLevel(level, getReadableCap()), fromChunkIndex, maxCount);
+  int[] listDependentChunks(int level, int margin, int fromChunkIndex, int maxCount) {
+    return requiredCaps.listChunks(
+        limitLevel(level, getReadableCap() - margin), fromChunkIndex, maxCount);
+  }
+
+  private int getMarginCap() {
+    return chunks.getRepairThreshold() + 1 - options.dataPieces();
   }
 
   private int getReadableCap() {

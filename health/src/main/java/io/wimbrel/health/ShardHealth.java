@@ -341,8 +341,9 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   }
 
   @Override
-  public synchronized int[] listDependentChunks(int level, int fromChunkIndex, int maxCount) {
-    return misplaced.listDependentChunks(level, fromChunkIndex, maxCount);
+  public synchronized int[] listDependentChunks(
+      int level, int margin, int fromChunkIndex, int maxCount) {
+    return misplaced.listDependentChunks(level, margin, fromChunkIndex, maxCount);
   }
 
   private void recomputeTree() {

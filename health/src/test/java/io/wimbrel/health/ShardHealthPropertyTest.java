@@ -91,12 +91,17 @@ class ShardHealthPropertyTest {
   private static void checkSpread(ReferenceModel model, ShardHealth health, int level) {
     int cap = model.getAttainableCap(level);
     int readableCap = ReferenceModel.TOTAL_PIECES - ReferenceModel.DATA_PIECES;
+    int marginStep =
+        ReferenceModel.CAP_STEPS.get(level).stream()
+            .filter(step -> step <= model.repairThreshold + 1 - ReferenceModel.DATA_PIECES)
+            .reduce(ReferenceModel.CAP_STEPS.get(level).getFirst(), Math::max);
     assertEquals(
         new DomainSpread(
             cap,
             model.countChunksAboveCap(level, cap),
             model.countChunksAboveCap(level, ReferenceModel.CAP_STEPS.get(level).getFirst()),
-            model.countChunksAboveCap(level, readableCap)),
+            model.countChunksAboveCap(level, readableCap),
+            model.countChunksAboveCap(level, marginStep)),
         health.getSpread(level));
     assertArrayEquals(
         model.chunks.tailMap(7).keySet().stream()
@@ -104,7 +109,7 @@ class ShardHealthPropertyTest {
             .limit(50)
             .mapToInt(Integer::intValue)
             .toArray(),
-        health.listDependentChunks(level, 7, 50));
+        health.listDependentChunks(level, 0, 7, 50));
   }
 
   private static void checkListings(RandomWorkload workload) {

@@ -10,6 +10,7 @@ import io.wimbrel.protocol.v1.ShardStatus;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * How well the chunks are spread over failure domains.
@@ -36,6 +37,9 @@ public record SpreadStatus(
    *     domain, and so do not survive its loss
    * @param criticalDomains the domains on which a sample of those depend; empty if all hosts share
    *     one domain, or the configuration waives the level
+   * @param marginalChunks chunks that need so many pieces in one domain that they can depend on it
+   *     before their repair starts, dependent ones included
+   * @param marginalDomains as criticalDomains, for those, in the shards without dependent chunks
    */
   public record Level(
       String name,
@@ -43,7 +47,9 @@ public record SpreadStatus(
       int cap,
       long misplacedChunks,
       long dependentChunks,
-      List<String> criticalDomains) {}
+      List<String> criticalDomains,
+      long marginalChunks,
+      List<String> marginalDomains) {}
 
   static SpreadStatus fromShards(
       List<ShardStatus> shards, List<HostRecord> hosts, SpreadPolicy policy, ClusterConfig config) {
@@ -69,10 +75,7 @@ public record SpreadStatus(
             .filter(shard -> shard.getLevelsCount() > level.ordinal())
             .map(shard -> shard.getLevels(level.ordinal()))
             .toList();
-    Set<Integer> criticalIds =
-        spreads.stream()
-            .flatMap(spread -> spread.getCriticalDomainIdsList().stream())
-            .collect(Collectors.toSet());
+    List<HostRecord> enforcedHosts = policy.isEnforced(level) ? hosts : List.of();
     return new Level(
         level.getLabel(),
         hosts.stream()
@@ -85,13 +88,21 @@ public record SpreadStatus(
         spreads.stream().mapToInt(LevelSpread::getCap).max().orElse(0),
         spreads.stream().mapToLong(LevelSpread::getMisplacedChunks).sum(),
         spreads.stream().mapToLong(LevelSpread::getDependentChunks).sum(),
-        policy.isEnforced(level)
-            ? hosts.stream()
-                .filter(host -> criticalIds.contains(level.getDomainId(host.getStatus())))
-                .map(level::getDomainName)
-                .distinct()
-                .sorted()
-                .toList()
-            : List.of());
+        listDomainNames(
+            level, enforcedHosts, spreads.stream().map(LevelSpread::getCriticalDomainIdsList)),
+        spreads.stream().mapToLong(LevelSpread::getMarginalChunks).sum(),
+        listDomainNames(
+            level, enforcedHosts, spreads.stream().map(LevelSpread::getMarginalDomainIdsList)));
+  }
+
+  private static List<String> listDomainNames(
+      DomainLevel level, List<HostRecord> hosts, Stream<List<Integer>> idsByShard) {
+    Set<Integer> domainIds = idsByShard.flatMap(List::stream).collect(Collectors.toSet());
+    return hosts.stream()
+        .filter(host -> domainIds.contains(level.getDomainId(host.getStatus())))
+        .map(level::getDomainName)
+        .distinct()
+        .sorted()
+        .toList();
   }
 }

@@ -154,7 +154,10 @@ public final class StatusQuery {
       UploadTargets targets, SpreadStatus spread, List<Alert> alerts) {
     targets.findRefusal().ifPresent(message -> alerts.add(createAlert("uploads_refused", message)));
     for (SpreadStatus.Level level : spread.levels()) {
-      if (!level.criticalDomains().isEmpty() && !spread.recounting()) {
+      if (spread.recounting()) {
+        break;
+      }
+      if (!level.criticalDomains().isEmpty()) {
         alerts.add(
             createAlert(
                 "domain_dependence",
@@ -163,6 +166,16 @@ public final class StatusQuery {
                         formatCount(level.dependentChunks(), "chunk"),
                         level.name(),
                         String.join("' or '", level.criticalDomains()))));
+      }
+      if (!level.marginalDomains().isEmpty()) {
+        alerts.add(
+            createAlert(
+                "domain_dependence",
+                "%s would be unavailable without %s '%s' after losing fewer other pieces than start a repair"
+                    .formatted(
+                        formatCount(level.marginalChunks(), "chunk"),
+                        level.name(),
+                        String.join("' or '", level.marginalDomains()))));
       }
     }
   }

@@ -131,7 +131,8 @@ final class ChunkPopulation {
             SCHEME.dataPieces(),
             policy.maxLocations,
             hostId -> hosts.getHost(hostId).getStatus(),
-            minute - policy.returnTimeoutMinutes);
+            minute - policy.returnTimeoutMinutes,
+            /* displacedMask= */ 0);
     long retainedMask = keptMask;
     int maxDuplicateCount = policy.maxLocations - SCHEME.totalPieces();
     for (int index = 0; countDuplicates(chunkIndex, retainedMask) > maxDuplicateCount; index++) {

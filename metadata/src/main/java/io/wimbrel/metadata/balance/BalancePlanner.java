@@ -189,11 +189,11 @@ public final class BalancePlanner {
 
   private List<Integer> listCaps(DomainLevel level, DomainCaps minCaps) {
     int minCap = minCaps.getCap(level);
-    int maxCap = config.repairThreshold() + 1 - config.dataPieces();
+    CapSteps steps = CapSteps.fromConfig(config);
     return Stream.concat(
             Stream.of(minCap),
-            CapSteps.fromConfig(config).listSteps(level).stream()
-                .filter(cap -> cap > minCap && cap <= maxCap))
+            steps.listSteps(level).stream()
+                .filter(cap -> cap > minCap && cap <= steps.getMarginCap()))
         .toList();
   }
 

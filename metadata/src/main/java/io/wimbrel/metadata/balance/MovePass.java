@@ -51,8 +51,9 @@ final class MovePass {
       addChunks(
           dependentChunks,
           from ->
-              shard.callLocked(
-                  health -> health.listDependentChunks(level.ordinal(), from, PAGE_CHUNK_COUNT)));
+              shard.callLocked(health ->
+                  health.listDependentChunks(
+                      level.ordinal(), /* margin= */ 0, from, PAGE_CHUNK_COUNT)));
     }
     remainingChunks.or(dependentChunks);
     totalCount = excessByHost.values().longStream().sum() + dependentChunks.cardinality();

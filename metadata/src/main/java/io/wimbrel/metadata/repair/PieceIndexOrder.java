@@ -21,16 +21,22 @@ import java.util.function.IntToLongFunction;
  *
  * @param maxPieces the exclusive upper bound of the ordinary indexes
  * @param lostSequence a host that has not been live since this event is not expected to return
+ * @param displacedMask the pieces that must not become live again
  */
 public record PieceIndexOrder(
-    int dataPieces, int maxPieces, IntFunction<HostStatus> statuses, long lostSequence) {
+    int dataPieces,
+    int maxPieces,
+    IntFunction<HostStatus> statuses,
+    long lostSequence,
+    long displacedMask) {
   /** The host may overwrite its own piece, and may be the only target. */
   private static final long OVERWRITABLE_RANK = Long.MIN_VALUE;
 
   private static final long DRAINING_RANK = OVERWRITABLE_RANK + 1;
+  private static final long DISPLACED_RANK = DRAINING_RANK + 1;
 
   /** A read of a range whose data piece is missing must download data_pieces whole pieces. */
-  private static final long LOST_DATA_RANK = DRAINING_RANK + 1;
+  private static final long LOST_DATA_RANK = DISPLACED_RANK + 1;
 
   /** Plus the host's event sequence. A host's record expires only when no chunk names the host. */
   private static final long LOST_RANK = LOST_DATA_RANK + 1;
@@ -84,6 +90,9 @@ public record PieceIndexOrder(
     boolean unreadable = containsIndex(repair.getRecord().getUnreadableMask(), pieceIndex);
     if (unreadable && HostStatuses.acceptsPieces(host)) {
       return OVERWRITABLE_RANK;
+    }
+    if (containsIndex(displacedMask, pieceIndex)) {
+      return DISPLACED_RANK;
     }
     if (unreadable
         || host.getQuarantined()

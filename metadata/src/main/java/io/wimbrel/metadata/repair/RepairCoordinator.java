@@ -281,7 +281,11 @@ public final class RepairCoordinator {
     int maxPieces = ChunkRules.computeMaxPieces(config.totalPieces(), shard.getFeatureLevel());
     var order =
         new PieceIndexOrder(
-            config.dataPieces(), maxPieces, hosts::getStatus, advanceAbsenceTimer());
+            config.dataPieces(),
+            maxPieces,
+            hosts::getStatus,
+            advanceAbsenceTimer(),
+            SpreadMoves.selectDisplacedPieces(config, hosts, record, spreadLimits));
     return order.addPreferredIndexes(repair).addAllSpareIndexes(order.listSpareIndexes(repair));
   }
 

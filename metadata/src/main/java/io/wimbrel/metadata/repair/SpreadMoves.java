@@ -81,6 +81,24 @@ final class SpreadMoves {
   }
 
   /**
+   * Returns the pieces whose indexes a repair reuses although their hosts may return. As a surplus
+   * in a large domain, they would delay the repair of the few pieces outside it.
+   */
+  static long selectDisplacedPieces(
+      ClusterConfig config, HostStatusTable hosts, ChunkRecord record, Limits limits) {
+    int marginCap = CapSteps.fromConfig(config).getMarginCap();
+    long pieceMask = 0;
+    for (DomainLevel level : limits.requiredLevels()) {
+      int cap = limits.caps().getCap(level);
+      if (cap > config.totalPieces() - config.minUploadPieces() && cap <= marginCap) {
+        pieceMask |=
+            new SpreadRules(hosts, config).selectDisplacedPieces(record, level, cap, marginCap);
+      }
+    }
+    return pieceMask;
+  }
+
+  /**
    * Postpones the failed repair of a chunk that only has pieces to move, and returns whether it
    * did.
    *

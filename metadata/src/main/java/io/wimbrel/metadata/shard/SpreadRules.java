@@ -74,6 +74,29 @@ public record SpreadRules(HostStatusTable hosts, int dataPieces, int totalPieces
   }
 
   /**
+   * Returns the pieces that are not live, and whose return would bring a domain of level above
+   * marginCap once a repair has filled it up to cap.
+   */
+  public long selectDisplacedPieces(ChunkRecord record, DomainLevel level, int cap, int marginCap) {
+    long recordedMask = new ChunkLocations(record).selectPieces(_ -> true);
+    long liveMask = hosts.computeLiveMask(record);
+    DomainCounts recorded = countPieces(record, recordedMask);
+    DomainCounts live = countPieces(record, liveMask);
+    long displacedMask = 0;
+    for (int pieceIndex : PieceMasks.toIndexes(recordedMask & ~liveMask)) {
+      HostDomains domains = getDomains(record.getHostIds(pieceIndex));
+      int liveCount = live.getCount(level, domains);
+      int newCount = Math.min(totalPieces - live.getTotalCount(), cap - liveCount);
+      // A domain without a live piece has failed, and gets no new one.
+      if (liveCount > 0 && recorded.getCount(level, domains) + newCount > marginCap) {
+        recorded.addPieces(domains, -1);
+        displacedMask |= 1L << pieceIndex;
+      }
+    }
+    return displacedMask;
+  }
+
+  /**
    * Returns whether the live pieces, without releasedMask, meet caps or their present caps, and
    * survive the loss of any domain at each of requiredLevels at which they do now.
    */
@@ -145,12 +168,15 @@ public record SpreadRules(HostStatusTable hosts, int dataPieces, int totalPieces
     return countPieces(record, computeKeptMask(record));
   }
 
-  /** Returns the id of a domain of level without which too few recorded pieces remain, or none. */
-  IntStream findCriticalDomain(ChunkRecord record, DomainLevel level) {
+  /**
+   * Returns the id of a domain of level outside which fewer than dataPieces + margin recorded
+   * pieces are, or none.
+   */
+  IntStream findCriticalDomain(ChunkRecord record, DomainLevel level, int margin) {
     DomainCounts counts = countPieces(record, getCurrentMask(record));
     return record.getHostIdsList().stream()
         .map(this::getDomains)
-        .filter(domains -> counts.dependsOnDomain(level, domains, dataPieces))
+        .filter(domains -> counts.dependsOnDomain(level, domains, dataPieces + margin))
         .mapToInt(domains -> domains.getDomainId(level))
         .limit(1);
   }

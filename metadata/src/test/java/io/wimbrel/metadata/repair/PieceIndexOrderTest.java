@@ -17,7 +17,8 @@ class PieceIndexOrderTest {
 
   private final Map<Integer, HostStatus> statuses = new HashMap<>();
   private final BegunRepair.Builder repair = BegunRepair.newBuilder();
-  private final PieceIndexOrder order = new PieceIndexOrder(10, 40, statuses::get, LOST_SEQUENCE);
+  private final PieceIndexOrder order =
+      new PieceIndexOrder(10, 40, statuses::get, LOST_SEQUENCE, 0);
 
   @BeforeEach
   void createChunk() {

@@ -35,7 +35,7 @@ class AttainableCapTest {
                     .build())
             .toList();
     var rules = new SpreadRules(HostStatusTable.EMPTY.withStatuses(1, statuses), 2, TOTAL_PIECES);
-    var policy = new SpreadPolicy(new CapSteps(2, TOTAL_PIECES, 3, 1, true), statuses);
+    var policy = new SpreadPolicy(new CapSteps(2, TOTAL_PIECES, 3, 3, 1, true), statuses);
     ChunkRecord record = ChunkRecord.newBuilder().addAllHostIds(List.of(1, 2, 3, 4)).build();
 
     assertThat(rules.computeRequiredCaps(record).providerCap())

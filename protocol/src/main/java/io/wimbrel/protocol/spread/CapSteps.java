@@ -12,16 +12,15 @@ public record CapSteps(
     int dataPieces,
     int totalPieces,
     int minUploadPieces,
+    int repairThreshold,
     int maxPiecesPerProvider,
     boolean spreadOverSubnets) {
-  /** The margin below the readable cap is this fraction of it. */
-  private static final int MARGIN_DIVISOR = 10;
-
   public static CapSteps fromConfig(ClusterConfig config) {
     return new CapSteps(
         config.dataPieces(),
         config.totalPieces(),
         config.minUploadPieces(),
+        config.repairThreshold(),
         config.maxPiecesPerProvider(),
         config.spreadOverSubnets());
   }
@@ -37,9 +36,9 @@ public record CapSteps(
     return totalPieces - dataPieces;
   }
 
-  /** Returns the cap with which a chunk also survives that after it has lost a few pieces. */
-  int getMarginCap() {
-    return getReadableCap() - getReadableCap() / MARGIN_DIVISOR;
+  /** Returns the cap with which a chunk also survives that at any health above repairThreshold. */
+  public int getMarginCap() {
+    return repairThreshold + 1 - dataPieces;
   }
 
   /** Returns the level's caps, ascending. The last is at least totalPieces. */

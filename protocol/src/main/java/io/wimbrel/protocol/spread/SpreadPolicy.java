@@ -6,6 +6,7 @@ import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.v1.HostStatus;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,8 @@ import java.util.function.ToIntFunction;
 public final class SpreadPolicy {
   /**
    * The cap of a region or subnet gives the hosts outside it at most this multiple of their even
-   * share of the pieces. Otherwise a few hosts would limit the cluster's space and bandwidth.
+   * share of the pieces, apart from the margin. Otherwise a few hosts would limit the cluster's
+   * space and bandwidth.
    */
   private static final int MAX_LOAD_FACTOR = 3;
 
@@ -136,7 +138,7 @@ public final class SpreadPolicy {
           outside.stream().filter(group -> !isDominant(level, group.domains)).toList();
       if (canSurvive(memberHosts, level)
           && isEnforced(level)
-          && isLoadTolerable(level, steps.getReadableCap(), MAX_LOAD_FACTOR)
+          && isLoadTolerable(level, steps.getReadableCap())
           && remaining.stream().mapToInt(group -> group.memberCount).sum() >= steps.dataPieces()) {
         levels.add(level);
         outside = remaining;
@@ -189,23 +191,23 @@ public final class SpreadPolicy {
   private int findStep(DomainLevel level, int minCap) {
     List<Integer> caps = steps.listSteps(level);
     for (int cap : caps) {
-      // A margin makes no chunk safe, and is worth no uneven load.
-      boolean margin = cap > caps.getFirst() && cap < steps.getReadableCap();
-      if (cap >= minCap && isLoadTolerable(level, cap, margin ? 1 : MAX_LOAD_FACTOR)) {
+      // The readable cap protects only complete chunks, so load never selects it over the margin.
+      boolean margin = cap > caps.getFirst() && cap == steps.getMarginCap();
+      if (cap >= minCap && isLoadTolerable(level, margin ? steps.getReadableCap() : cap)) {
         return cap;
       }
     }
     return caps.getLast();
   }
 
-  /** Returns whether members that take loadFactor times their even share can meet cap. */
-  private boolean isLoadTolerable(DomainLevel level, int cap, int loadFactor) {
+  /** Returns whether members that take MAX_LOAD_FACTOR times their even share can meet cap. */
+  private boolean isLoadTolerable(DomainLevel level, int cap) {
     if (level == DomainLevel.PROVIDER) {
       return true;
     }
     // In units of 1 / memberCount pieces, of which one host takes at most hostUnits.
     long memberCount = memberHosts.getTotalCount();
-    long hostUnits = (long) loadFactor * totalPieces;
+    long hostUnits = (long) MAX_LOAD_FACTOR * totalPieces;
     return memberHosts.sumWeightedCounts(level, hostUnits, cap * memberCount)
         >= totalPieces * memberCount;
   }
@@ -223,13 +225,24 @@ public final class SpreadPolicy {
     return lowered;
   }
 
-  /** Fills one group after another, because a placement never revises its choices either. */
   private boolean isPlaceable(DomainCaps caps) {
+    return canCompleteChunk(List.of(), caps);
+  }
+
+  /**
+   * Returns whether a chunk with one piece in each of holders can get the rest within caps, by
+   * filling one group of hosts after another. If so, that also holds after the first such piece.
+   */
+  public boolean canCompleteChunk(List<HostDomains> holders, DomainCaps caps) {
     int pieceCount = Math.min(totalPieces, acceptingHosts.getTotalCount());
     var pieces = new DomainCounts();
+    holders.forEach(domains -> pieces.addPieces(domains, 1));
     for (int index = 0; index < groups.size() && pieces.getTotalCount() < pieceCount; index++) {
       HostGroup group = groups.get(index);
-      pieces.addWithinCaps(group.domains, group.acceptingCount, caps);
+      if (pieces.isBelowCaps(group.domains, caps)) {
+        int freeCount = group.acceptingCount - Collections.frequency(holders, group.domains);
+        pieces.addWithinCaps(group.domains, Math.max(0, freeCount), caps);
+      }
     }
     return pieces.getTotalCount() >= pieceCount;
   }

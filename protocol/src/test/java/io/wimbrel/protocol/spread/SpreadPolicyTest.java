@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SpreadPolicyTest {
   private final List<HostStatus> hosts = new ArrayList<>();
   private boolean spreadOverSubnets = true;
+  private int repairThreshold = 27;
 
   @ParameterizedTest
   @CsvSource({
@@ -70,13 +71,23 @@ class SpreadPolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2500, 2500, 18", "3556, 1442, 20", "3556, 400, 30"})
+  @CsvSource({"2500, 2500, 18", "3556, 1442, 18", "3556, 450, 18", "3556, 400, 30"})
   void smallerSubnetGetsABoundedLoad(int firstCount, int secondCount, int expectedCap) {
     addHosts(firstCount, 1, 20, 0, 1);
     addHosts(secondCount, 1, 20, 0, 2);
 
     assertCaps(5, 0, expectedCap);
     assertThat(createPolicy().listRequiredLevels().contains(SUBNET)).isEqualTo(expectedCap < 30);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25, 16", "27, 18", "29, 20"})
+  void chunkAboveTheRepairThresholdSurvivesTheLargestRegion(int threshold, int expectedCap) {
+    addHosts(70, 1, 20, 1, 1);
+    addHosts(30, 1, 20, 2, 1);
+    repairThreshold = threshold;
+
+    assertCaps(5, expectedCap, 30);
   }
 
   @Test
@@ -134,7 +145,7 @@ class SpreadPolicyTest {
   }
 
   private SpreadPolicy createPolicy() {
-    return new SpreadPolicy(new CapSteps(10, 30, 20, 5, spreadOverSubnets), hosts);
+    return new SpreadPolicy(new CapSteps(10, 30, 20, repairThreshold, 5, spreadOverSubnets), hosts);
   }
 
   private void assertCaps(int providerCap, int regionCap, int subnetCap) {

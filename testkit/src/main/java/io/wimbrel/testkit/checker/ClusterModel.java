@@ -165,6 +165,7 @@ final class ClusterModel {
         parameters.getDataPieces(),
         parameters.getTotalPieces(),
         parameters.getMinUploadPieces(),
+        parameters.getRepairThreshold(),
         providerCap > 0 ? providerCap : parameters.getTotalPieces(),
         parameters.getSpreadOverSubnets());
   }

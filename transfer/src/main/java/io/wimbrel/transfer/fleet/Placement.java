@@ -21,8 +21,10 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -290,7 +292,7 @@ public final class Placement {
     TrackedHost host =
         !misplaced && PieceMasks.containsIndex(divertedMask, pieceIndex)
             ? findHostOfOtherProvider(filter, choices, nowNanos)
-            : findHost(filter, nowNanos);
+            : findHostWithLookahead(filter, nowNanos);
     if (host != null && !isBelowCap(host)) {
       TrackedHost trial =
           strict && !trialHosts.containsKey(pieceIndex)
@@ -375,6 +377,31 @@ public final class Placement {
               nowNanos);
     }
     return host != null ? host : findHost(filter, nowNanos);
+  }
+
+  /** As findHost, but prefers a host after which the remaining pieces can meet all caps. */
+  private @Nullable TrackedHost findHostWithLookahead(
+      Predicate<TrackedHost> filter, long nowNanos) {
+    TrackedHost host = findHost(filter, nowNanos);
+    if (host == null
+        || permitsCompletion(host.getDomains())
+        || pool.preventsCompletion(countedDomains)) {
+      return host;
+    }
+    Map<HostDomains, Boolean> resultsByDomains = new HashMap<>();
+    TrackedHost alternative =
+        findHost(
+            filter.and(other ->
+                resultsByDomains.computeIfAbsent(other.getDomains(), this::permitsCompletion)),
+            nowNanos);
+    return alternative != null && isPreferred(alternative, nowNanos) ? alternative : host;
+  }
+
+  private boolean permitsCompletion(HostDomains domains) {
+    countedDomains.add(domains);
+    boolean prevented = pool.preventsCompletion(countedDomains);
+    countedDomains.removeLast();
+    return !prevented;
   }
 
   private @Nullable TrackedHost findHost(Predicate<TrackedHost> filter, long nowNanos) {

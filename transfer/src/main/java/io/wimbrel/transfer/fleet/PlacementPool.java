@@ -41,6 +41,7 @@ final class PlacementPool {
   private final List<TrackedHost> oversizedSlots;
   private final List<List<TrackedHost>> hostsByDomains;
   private final DomainCaps caps;
+  private final boolean multipleCaps;
   private final int machineCap;
   private final Int2IntMap ageGroupsByHostId = new Int2IntOpenHashMap();
   private final int ageGroupCap;
@@ -92,6 +93,7 @@ final class PlacementPool {
                 ? Math.min(
                     placementCaps.getCap(level), CapSteps.fromConfig(config).getReadableCap())
                 : placementCaps.getCap(level));
+    multipleCaps = Arrays.stream(caps.toArray()).filter(cap -> cap < Integer.MAX_VALUE).count() > 1;
   }
 
   boolean isEmpty() {
@@ -118,6 +120,14 @@ final class PlacementPool {
 
   DomainCaps getCaps() {
     return caps;
+  }
+
+  /**
+   * Returns whether pieces in holders leave too few hosts for the rest of the chunk because the
+   * caps of several levels overlap. Under one cap, every choice within it is as good as another.
+   */
+  boolean preventsCompletion(List<HostDomains> holders) {
+    return multipleCaps && !uploadTargets.getPolicy().canCompleteChunk(holders, caps);
   }
 
   /**

@@ -18,7 +18,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Provider "old" has the hosts 1 to 40, and provider "new" the hosts 41 to 80. */
 class PlacementMovesTest {
@@ -96,9 +95,6 @@ class PlacementMovesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A placement never revises its choices, so it can leave no host within all caps",
-      withExceptions = AssertionError.class)
   void newChunkMeetsTheCapsOfOverlappingSubnetsAndRegions() {
     assignDomains(/* subnets= */ true, /* regions= */ true);
 
