@@ -1,16 +1,12 @@
 package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.common.collect.Comparators;
-import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.wimbrel.codec.ChunkCodecFactory;
-import io.wimbrel.codec.ReedSolomonCodec;
-import io.wimbrel.codec.WrappedKey;
 import io.wimbrel.metadata.fixtures.UnreplicatedLog;
 import io.wimbrel.metadata.maintenance.audit.Auditor;
 import io.wimbrel.metadata.maintenance.audit.WorstChunkChecks;
@@ -46,7 +42,6 @@ import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Alert;
-import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
@@ -316,41 +311,15 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
 
   /** Stores piece i of the chunk on hostIds[i] unless that is 0, without committing it. */
   NewChunk storeChunk(long chunkId, int length, int... hostIds) {
-    byte[] salt = new byte[ChunkCodecFactory.SALT_BYTES];
-    ReedSolomonCodec codec = codecs.createCodec(chunkId, salt, length);
-    byte[][] pieces =
-        Arrays.copyOf(
-            codec.encodePieces(new byte[length]), config.toErasureScheme().getMaxPieces());
-    assertThatNoException().isThrownBy(() -> codec.rebuildPieces(pieces, 0b0011, 0b10000));
-    codec.sealPieces(pieces, 0b11111);
-    var chunk =
-        NewChunk.newBuilder()
-            .setChunkId(chunkId)
-            .setSalt(ByteString.copyFrom(salt))
-            .setLength(length);
-    return storePieces(chunk, pieces, hostIds);
+    return storePieces(EncodedChunk.encodeReedSolomon(codecs, chunkId, length), hostIds);
   }
 
-  /** As {@link #storeChunk}, in a fixture with 10-of-30 coding. */
   NewChunk storeProductMatrixChunk(long chunkId, int... hostIds) {
-    byte[] plaintext = new byte[3000];
-    WrappedKey key = codecs.generateKey();
-    var chunk =
-        NewChunk.newBuilder()
-            .setChunkId(chunkId)
-            .setCode(ChunkCode.CHUNK_CODE_PRODUCT_MATRIX)
-            .setWrappedKey(ByteString.copyFrom(key.bytes()))
-            .setKeyVersion(key.masterKeyVersion())
-            .setLength(plaintext.length);
-    byte[][] pieces =
-        codecs
-            .createCodec(chunkId, key, plaintext.length)
-            .encodePieces(plaintext, (1L << hostIds.length) - 1);
-    return storePieces(chunk, pieces, hostIds);
+    return storePieces(EncodedChunk.encodeProductMatrix(codecs, chunkId), hostIds);
   }
 
-  private NewChunk storePieces(NewChunk.Builder chunk, byte[][] pieces, int[] hostIds) {
-    chunk.setEpoch(shard.getWriteEpoch());
+  private NewChunk storePieces(EncodedChunk encoded, int[] hostIds) {
+    NewChunk.Builder chunk = encoded.chunk().toBuilder().setEpoch(shard.getWriteEpoch());
     IntStream.range(0, hostIds.length)
         .filter(index -> hostIds[index] != 0)
         .mapToObj(index ->
@@ -359,7 +328,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
                     snapshot.findHost(hostIds[index]),
                     new PieceKey(0, chunk.getChunkId(), index),
                     chunk.getEpoch(),
-                    pieces[index],
+                    encoded.pieces().get(index),
                     writePriority,
                     writePriority.trafficClass() == TrafficClass.REPAIR
                         ? HostClient.WriteMode.ROUTINE
