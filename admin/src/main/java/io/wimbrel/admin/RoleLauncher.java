@@ -8,17 +8,58 @@ import io.wimbrel.metadata.MetadataNode;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.Node;
 import io.wimbrel.protocol.node.ResourceStack;
+import io.wimbrel.protocol.rpc.PlacementCache;
+import io.wimbrel.protocol.rpc.RevocationPoller;
+import io.wimbrel.protocol.security.Credentials;
+import io.wimbrel.protocol.security.NodeIdentity;
+import io.wimbrel.protocol.security.RevocationSet;
 import io.wimbrel.scheduler.SchedulerNode;
 import io.wimbrel.worker.WorkerNode;
+import org.slf4j.LoggerFactory;
 
 /** Starts the trusted role that a context names. */
 public final class RoleLauncher {
+  /** The systemd units do not restart a process that exits with this status. */
+  private static final int CONFIGURATION_ERROR_STATUS = 2;
+
   private RoleLauncher() {}
 
   public static Node startNode(NodeContext context) {
-    context.metadata().getPlacementCache().requireAcceptedFeatureLevel();
+    PlacementCache placementCache = context.metadata().getPlacementCache();
+    var poller = new RevocationPoller(context.transport(), placementCache, context.listenAddress());
+    poller.fetchFromMajority();
+    stopWhenRevoked(context.credentials());
+    placementCache.requireAcceptedFeatureLevel();
     new JvmMemoryMetrics().bindTo(context.metrics());
     new ProcessorMetrics().bindTo(context.metrics());
+    var resources = new ResourceStack();
+    resources.addResource(poller.startPolling());
+    try {
+      resources.addResource(startRole(context));
+      return resources;
+    } catch (RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  /** Throws if the node is revoked already. The lockout does not depend on this. */
+  private static void stopWhenRevoked(Credentials credentials) {
+    NodeIdentity identity = credentials.getTls().getIdentity();
+    RevocationSet revocations = credentials.getRevocations();
+    String message = identity + " is revoked; create new credentials with 'wimbrel node issue'";
+    if (revocations.isRevoked(identity.name())) {
+      throw new IllegalArgumentException(message);
+    }
+    revocations.addListener(() -> {
+      if (revocations.isRevoked(identity.name())) {
+        LoggerFactory.getLogger(RoleLauncher.class).error("Stopping: {}", message);
+        Runtime.getRuntime().halt(CONFIGURATION_ERROR_STATUS);
+      }
+    });
+  }
+
+  private static Node startRole(NodeContext context) {
     return switch (context.role()) {
       case METADATA -> startMetadataNode(context);
       case SCHEDULER -> SchedulerNode.start(context);

@@ -5,6 +5,7 @@ import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.security.CertificateAuthority;
 import io.wimbrel.protocol.security.Credentials;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -69,9 +70,9 @@ final class InitCommand implements Runnable {
     output.printMessage(
         """
         Created %s. %s
-        Delete any %s from it, which no process needs. Then copy %s to every metadata, scheduler, worker and gateway machine, and never to a host.
+        Keep it off the nodes. Give each metadata node, scheduler, worker and gateway a copy of %s, and its own credentials from 'wimbrel node issue'.
         """
-            .formatted(configFile, nextStep, Credentials.AUTHORITY_KEY_FILE, outputDirectory));
+            .formatted(configFile, nextStep, configFile.getFileName()));
   }
 
   /** Returns what the operator must know about the credentials. */
@@ -83,7 +84,7 @@ final class InitCommand implements Runnable {
       Credentials.createCredentials(directory, hostNames);
       return saveRequest;
     }
-    Path authorityFile = directory.resolve(Credentials.AUTHORITY_CERTIFICATE_FILE);
+    Path authorityFile = directory.resolve(CertificateAuthority.CERTIFICATE_FILE);
     boolean authoritySaved = DurableFiles.exists(authorityFile);
     Credentials.completeSavedCredentials(directory, hostNames, publicNames);
     return authoritySaved

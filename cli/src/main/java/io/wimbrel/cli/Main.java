@@ -47,6 +47,7 @@ import picocli.CommandLine.Command;
       HostCommand.class,
       SubscriberCommand.class,
       MetadataCommand.class,
+      NodeCommand.class,
     })
 public final class Main {
   private Main() {}

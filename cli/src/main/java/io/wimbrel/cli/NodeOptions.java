@@ -11,6 +11,7 @@ import io.wimbrel.protocol.node.JvmSettings;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
+import io.wimbrel.protocol.security.CertificateAuthority;
 import io.wimbrel.protocol.security.Secrets;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -44,6 +45,12 @@ final class NodeOptions {
   private @Nullable Path dataDirectory;
 
   @Option(
+      names = "--credentials-dir",
+      paramLabel = "DIR",
+      description = "This node's output of 'wimbrel node issue'. Default: credentials_directory.")
+  private @Nullable Path credentialsDirectory;
+
+  @Option(
       names = "--name",
       description = "The name in logs and alerts; by default the role and address.")
   private @Nullable String name;
@@ -57,6 +64,15 @@ final class NodeOptions {
       throw new IllegalArgumentException("--data-dir is required for role " + role);
     }
     ClusterConfig config = cluster.readConfig();
+    if (credentialsDirectory != null) {
+      config = config.withCredentialsDirectory(credentialsDirectory);
+    }
+    if (CertificateAuthority.existsIn(Path.of(config.credentialsDirectory()))) {
+      LoggerFactory.getLogger(ServerCommand.class)
+          .warn(
+              "{} has the authority's key, so this machine cannot be evicted; see 'wimbrel node issue'",
+              config.credentialsDirectory());
+    }
     requireHeap(role, config);
     var resources = new ResourceStack();
     Runtime.getRuntime().addShutdownHook(new Thread(resources::close, "shutdown"));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Sites;
+import io.wimbrel.protocol.security.CertificateAuthority;
 import io.wimbrel.protocol.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,7 +55,7 @@ class InitCommandTest {
   void keepsSavedCertificateOfEarlierRelease() throws IOException {
     Path credentials = directory.resolve("credentials");
     Credentials.createCredentials(credentials, List.of("s3.example"));
-    Files.delete(credentials.resolve(Credentials.AUTHORITY_KEY_FILE));
+    Files.delete(credentials.resolve(CertificateAuthority.KEY_FILE));
     String expectedCertificate = Files.readString(credentials.resolve("node.pem"));
 
     runInit("--metadata-nodes", "new:1", "--public-names", "other.example")

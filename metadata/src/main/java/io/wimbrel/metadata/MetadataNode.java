@@ -105,9 +105,7 @@ public final class MetadataNode implements Node {
     raft = new RaftRuntime(context, alerts);
     groups = resources.addResource(new LocalGroups(context, raft, alerts, this::openGroup));
     shards = resources.addResource(new ShardReplicas(context, view));
-    featureLevelGuard =
-        new FeatureLevelGuard(
-            () -> Math.max(view.getSnapshot().getFeatureLevel(), shards.getHighestFeatureLevel()));
+    featureLevelGuard = new FeatureLevelGuard(this::getCommittedLevel);
     detector = resources.addResource(new FailureDetector(context, view, probeClient, alerts));
     repairService = new ShardRepairService(context.config(), view, alerts, hostClient);
     maintenance =
@@ -132,6 +130,9 @@ public final class MetadataNode implements Node {
     shards.createServices(maintenance::listShardAlerts).forEach(this::addService);
     addService(featureLevelGuard);
     addService(keyBackup);
+    var nodeAccess = new NodeAccessService(context, backupTarget, this::getCommittedLevel);
+    addService(nodeAccess);
+    resources.addResource(nodeAccess.startCopying());
     addService(repairService);
     addService(new RelayService(context.transport(), context.metadata().getPlacementCache()));
     addService(maintenance.createService());
@@ -157,6 +158,10 @@ public final class MetadataNode implements Node {
       LOGGER.warn(
           "This node is not a member; run 'wimbrel metadata add {}'", context.listenAddress());
     }
+  }
+
+  private int getCommittedLevel() {
+    return Math.max(view.getSnapshot().getFeatureLevel(), shards.getHighestFeatureLevel());
   }
 
   private void openGroup(int groupIndex, LocalGroups.Resources group) {

@@ -18,7 +18,6 @@ import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -166,9 +165,9 @@ public final class AdminHandler implements HttpHandler {
   private boolean isAuthorized(HttpExchange exchange) {
     String header =
         Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
-    String expectedHeader = "Bearer " + context.credentials().getAdminToken();
-    return MessageDigest.isEqual(
-        header.getBytes(StandardCharsets.UTF_8), expectedHeader.getBytes(StandardCharsets.UTF_8));
+    String scheme = "Bearer ";
+    return header.startsWith(scheme)
+        && context.credentials().isAdminToken(header.substring(scheme.length()));
   }
 
   private static Response createResult(Object result) {

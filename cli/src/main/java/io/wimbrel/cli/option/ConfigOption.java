@@ -4,6 +4,7 @@ import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.context.NodeContext;
+import io.wimbrel.protocol.rpc.RevocationPoller;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,7 +37,11 @@ public final class ConfigOption {
   }
 
   public NodeContext openClient() {
-    return NodeContext.openClient(readConfig());
+    NodeContext context = NodeContext.openClient(readConfig());
+    new RevocationPoller(
+            context.transport(), context.metadata().getPlacementCache(), context.listenAddress())
+        .fetchFromMajority();
+    return context;
   }
 
   /** Connects to the cluster for the duration of query. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.wimbrel.cli.S3Server;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.security.CredentialBundles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -88,10 +89,11 @@ class S3StoreIT {
   @Test
   void missingOrWrongKeyIsAnErrorAndNoEmptyTarget(@TempDir Path credentials) throws IOException {
     try (BackupStore store = openStore("", credentials)) {
-      assertThatThrownBy(() -> store.listObjects("")).hasMessageContaining(S3Store.KEY_FILE);
+      assertThatThrownBy(() -> store.listObjects(""))
+          .hasMessageContaining(CredentialBundles.BACKUP_KEY_FILE);
 
       Files.writeString(
-          credentials.resolve(S3Store.KEY_FILE),
+          credentials.resolve(CredentialBundles.BACKUP_KEY_FILE),
           "{\"access_key_id\": \"wrong\", \"secret_access_key\": \"wrong\"}");
       assertThatThrownBy(() -> store.listObjects("")).hasMessageContaining("403");
       assertThatThrownBy(() -> store.findFingerprint("other")).hasMessageContaining("403");

@@ -107,6 +107,7 @@ public final class MetadataRestore {
           file.isPresent()
               ? restore.restoreFrom(file.get().getFileName().toString(), null).orElseThrow()
               : restore.restoreLatest();
+      RevocationBackup.restoreRevocations(source, configured, dataDirectory);
       DurableFiles.renamePath(RaftRuntime.getRaftDirectory(staging), raftDirectory);
       return result;
     } finally {

@@ -3,6 +3,7 @@ package io.wimbrel.metadata.backup;
 import com.google.common.base.CharMatcher;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Json;
+import io.wimbrel.protocol.security.CredentialBundles;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -34,7 +35,6 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
  * cluster's files, never from the environment, a profile or an instance's metadata service.
  */
 final class S3Store implements BackupStore {
-  static final String KEY_FILE = "backup-s3.json";
 
   /** S3 allows 10,000 parts, so an object has at most 312 GiB. */
   static final int PART_BYTES = 32 << 20;
@@ -58,7 +58,7 @@ final class S3Store implements BackupStore {
   }
 
   static S3Client createClient(ClusterConfig config) {
-    Path keyFile = Path.of(config.credentialsDirectory(), KEY_FILE);
+    Path keyFile = Path.of(config.credentialsDirectory(), CredentialBundles.BACKUP_KEY_FILE);
     return S3Client.builder()
         .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(SOCKET_TIMEOUT))
         .endpointOverride(URI.create(config.backupS3Endpoint()))

@@ -3,8 +3,10 @@ package io.wimbrel.protocol.config;
 import static io.wimbrel.protocol.config.Ranges.checkRange;
 
 import io.wimbrel.codec.ErasureScheme;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The configuration file that every trusted process shares. {@link ConfigFiles} supplies defaults;
@@ -112,6 +114,12 @@ public record ClusterConfig(
           "%s needs a backup_s3_endpoint such as https://HOST:PORT, but it was '%s'"
               .formatted(location, endpoint));
     }
+  }
+
+  public ClusterConfig withCredentialsDirectory(Path directory) {
+    ObjectNode values = Json.MAPPER.valueToTree(this);
+    return Json.MAPPER.treeToValue(
+        values.put("credentials_directory", directory.toString()), ClusterConfig.class);
   }
 
   public ErasureScheme toErasureScheme() {

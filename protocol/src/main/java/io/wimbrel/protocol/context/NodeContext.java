@@ -39,7 +39,11 @@ public record NodeContext(
       Path dataDirectory,
       EventSink events,
       NetworkInterceptors interceptors) {
-    Credentials credentials = Credentials.loadCredentials(Path.of(config.credentialsDirectory()));
+    Credentials credentials =
+        Credentials.loadCredentials(Path.of(config.credentialsDirectory()), role, name);
+    if (role == Role.METADATA) {
+      credentials.getRevocations().loadFile(dataDirectory);
+    }
     var transport =
         new RpcTransport(
             role,

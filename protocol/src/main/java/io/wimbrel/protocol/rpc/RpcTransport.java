@@ -20,8 +20,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.wimbrel.protocol.config.Endpoint;
@@ -29,6 +27,8 @@ import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.security.Credentials;
+import io.wimbrel.protocol.security.RevocationSet;
+import io.wimbrel.protocol.security.TlsCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -44,9 +44,14 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** The gRPC channels and servers of one process. Both sides must present a cluster certificate. */
+/**
+ * The gRPC channels and servers of one process. Both sides must present a cluster certificate that
+ * is not revoked, and its role authorizes each call.
+ */
 public final class RpcTransport implements AutoCloseable {
-  /** The request header that holds the caller's {@link Role}, in lower case. */
+  /**
+   * The request header that holds the caller's {@link Role}, in lower case. It authorizes nothing.
+   */
   public static final Metadata.Key<String> CALLER_ROLE =
       Metadata.Key.of("wimbrel-role", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -73,6 +78,7 @@ public final class RpcTransport implements AutoCloseable {
   private final Metadata headers = new Metadata();
   private final Credentials credentials;
   private final NetworkInterceptors interceptors;
+  private final PeerConnections connections;
   private final Map<Endpoint, ManagedChannel> channels = new ConcurrentHashMap<>();
   private final List<Server> servers = new CopyOnWriteArrayList<>();
   private final ExecutorService executor =
@@ -85,6 +91,7 @@ public final class RpcTransport implements AutoCloseable {
   public RpcTransport(Role role, Credentials credentials, NetworkInterceptors interceptors) {
     this.credentials = credentials;
     this.interceptors = interceptors;
+    connections = new PeerConnections(credentials.getRevocations());
     headers.put(CALLER_ROLE, role.toString());
     headers.put(CALLER_FEATURE_LEVEL, Integer.toString(FeatureLevels.getSupportedLevel()));
     reconnectTask =
@@ -110,9 +117,22 @@ public final class RpcTransport implements AutoCloseable {
    * Starts a server whose handlers may block. It stops at the latest when this transport closes.
    */
   public Server startServer(Endpoint endpoint, List<? extends BindableService> services) {
+    return startServer(endpoint, createRegistry(services), Set.of());
+  }
+
+  /** Starts a server for services outside {@link RpcPermissions}. Only administrators may call. */
+  public Server startAdminServer(Endpoint endpoint, List<? extends BindableService> services) {
+    return startServer(
+        endpoint,
+        createRegistry(services),
+        Set.of(),
+        (caller, _) -> caller.hasRole(Role.ADMIN) ? null : caller + " is not an administrator");
+  }
+
+  private static MutableHandlerRegistry createRegistry(List<? extends BindableService> services) {
     var registry = new MutableHandlerRegistry();
     services.forEach(registry::addService);
-    return startServer(endpoint, registry, Set.of());
+    return registry;
   }
 
   /**
@@ -123,16 +143,26 @@ public final class RpcTransport implements AutoCloseable {
    */
   public Server startServer(
       Endpoint endpoint, MutableHandlerRegistry services, Set<String> nonBlockingMethods) {
+    return startServer(endpoint, services, nonBlockingMethods, RpcPermissions::findMethodDenial);
+  }
+
+  private Server startServer(
+      Endpoint endpoint,
+      MutableHandlerRegistry services,
+      Set<String> nonBlockingMethods,
+      CallAuthorizer.MethodPolicy policy) {
+    var authorizer = new CallAuthorizer(credentials.getRevocations(), policy);
     var tls =
         TlsServerCredentials.newBuilder()
-            .keyManager(credentials.getKeyManagers().getKeyManagers())
-            .trustManager(credentials.getTrustManagers().getTrustManagers())
+            .keyManager(credentials.getTls().getKeyManagers())
+            .trustManager(credentials.getTls().getTrustManagers())
             .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE);
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(endpoint.toBindAddress(), tls.build())
             .bossEventLoopGroup(controlGroup)
             .workerEventLoopGroup(controlGroup)
-            .channelType(EpollServerSocketChannel.class)
+            .channelFactory(connections::createServerChannel)
+            .addTransportFilter(authorizer)
             .directExecutor()
             .callExecutor(new HandlerExecutors(executor, nonBlockingMethods))
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
@@ -142,6 +172,8 @@ public final class RpcTransport implements AutoCloseable {
             .permitKeepAliveWithoutCalls(true);
     builder.fallbackHandlerRegistry(services);
     interceptors.getServerInterceptors().forEach(builder::intercept);
+    // The last interceptor runs first.
+    builder.intercept(authorizer);
     try {
       Server server = builder.build().start();
       servers.add(server);
@@ -156,6 +188,14 @@ public final class RpcTransport implements AutoCloseable {
     return pieceGroup;
   }
 
+  public PeerConnections getConnections() {
+    return connections;
+  }
+
+  RevocationSet getRevocations() {
+    return credentials.getRevocations();
+  }
+
   boolean isClosed() {
     return pieceGroup.isShuttingDown();
   }
@@ -163,12 +203,13 @@ public final class RpcTransport implements AutoCloseable {
   private ManagedChannel openChannel(Endpoint endpoint, Role targetRole) {
     var tls =
         TlsChannelCredentials.newBuilder()
-            .keyManager(credentials.getKeyManagers().getKeyManagers())
-            .trustManager(credentials.getTrustManagers().getTrustManagers());
+            .keyManager(credentials.getTls().getKeyManagers())
+            .trustManager(credentials.getTls().getTrustManagers());
     return NettyChannelBuilder.forAddress(endpoint.host(), endpoint.port(), tls.build())
-        .overrideAuthority(Credentials.CLUSTER_HOST_NAME)
+        .overrideAuthority(TlsCredentials.CLUSTER_HOST_NAME)
         .eventLoopGroup(controlGroup)
-        .channelType(EpollSocketChannel.class)
+        .channelFactory(connections::createClientChannel)
+        .addTransportFilter(connections.createServerCheck(targetRole))
         .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
         .executor(executor)
         .disableRetry()

@@ -1,68 +1,50 @@
 package io.wimbrel.protocol.security;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.node.Role;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.KeyPair;
-import java.security.KeyStore;
-import java.security.PrivateKey;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
-/** The secrets of a trusted process: master key, admin token and TLS identity. */
+/** The content of a credentials directory: the operator's, or the bundle of one node. */
 public final class Credentials {
-  /** The name in the node certificate that cluster processes verify when they call each other. */
-  public static final String CLUSTER_HOST_NAME = "node.wimbrel.internal";
-
   public static final String MASTER_KEY_FILE = "master.key";
   public static final String ADMIN_TOKEN_FILE = "admin.token";
-  public static final String AUTHORITY_CERTIFICATE_FILE = "ca.pem";
-  public static final String AUTHORITY_KEY_FILE = "ca-key.pem";
-  private static final String NODE_CERTIFICATE_FILE = "node.pem";
-  private static final String NODE_KEY_FILE = "node-key.pem";
+
+  /** Replaces ADMIN_TOKEN_FILE in a bundle, because a node only verifies the token. */
+  private static final String ADMIN_TOKEN_DIGEST_FILE = "admin.token.sha256";
+
   private static final int SECRET_BYTES = 32;
 
-  private final byte[] masterKey;
-  private final String adminToken;
-  private final KeyManagerFactory keyManagers;
-  private final TrustManagerFactory trustManagers;
+  private final Path directory;
+  private final @Nullable String adminToken;
+  private final HashCode adminTokenDigest;
+  private final TlsCredentials tls;
+  private final RevocationSet revocations;
 
-  private Credentials(Path directory) throws IOException, GeneralSecurityException {
-    masterKey = HexFormat.of().parseHex(readHexSecret(directory.resolve(MASTER_KEY_FILE)));
-    adminToken = readHexSecret(directory.resolve(ADMIN_TOKEN_FILE));
-    KeyStore keyStore = createKeyStore();
-    keyStore.setKeyEntry(
-        "node",
-        readPrivateKey(directory.resolve(NODE_KEY_FILE)),
-        new char[0],
-        new Certificate[] {readCertificate(directory.resolve(NODE_CERTIFICATE_FILE))});
-    keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-    keyManagers.init(keyStore, new char[0]);
-    KeyStore trustStore = createKeyStore();
-    trustStore.setCertificateEntry(
-        "ca", readCertificate(directory.resolve(AUTHORITY_CERTIFICATE_FILE)));
-    trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    trustManagers.init(trustStore);
+  private Credentials(Path directory, TlsCredentials tls) throws IOException {
+    this.tls = tls;
+    this.directory = directory;
+    Path digestFile = directory.resolve(ADMIN_TOKEN_DIGEST_FILE);
+    adminToken =
+        DurableFiles.exists(digestFile) ? null : readHexSecret(directory.resolve(ADMIN_TOKEN_FILE));
+    adminTokenDigest =
+        adminToken == null ? HashCode.fromString(readHexSecret(digestFile)) : hashToken(adminToken);
+    revocations = new RevocationSet(tls.getAuthorities());
+    revocations.loadFile(directory);
   }
 
   /**
-   * Generates all credentials. Never overwrites a master key.
+   * Generates the operator's credentials. Never overwrites a master key.
    *
    * @param hostNames the names and IP addresses under which clients reach S3 and the admin API
    */
@@ -82,17 +64,16 @@ public final class Credentials {
    * Makes saved credentials usable on new machines. It keeps the master key, the admin token and
    * the authority, and generates the last two if they are missing.
    *
-   * @param hostNames the names for a new node certificate
-   * @param requiredNames the names that the saved node certificate must have if it cannot be
-   *     replaced
+   * @param hostNames the names for a new certificate
+   * @param requiredNames the names that the saved certificate must have if it cannot be replaced
    */
   public static void completeSavedCredentials(
       Path directory, Collection<String> hostNames, Collection<String> requiredNames) {
     try {
       readHexSecret(directory.resolve(MASTER_KEY_FILE));
-      if (DurableFiles.exists(directory.resolve(AUTHORITY_CERTIFICATE_FILE))
-          && !DurableFiles.exists(directory.resolve(AUTHORITY_KEY_FILE))) {
-        requireCertifiedNames(directory.resolve(NODE_CERTIFICATE_FILE), requiredNames);
+      if (DurableFiles.exists(directory.resolve(CertificateAuthority.CERTIFICATE_FILE))
+          && !CertificateAuthority.existsIn(directory)) {
+        requireCertifiedNames(directory, requiredNames);
       } else {
         issueCertificates(directory, hostNames);
       }
@@ -106,13 +87,12 @@ public final class Credentials {
     loadCredentials(directory);
   }
 
-  private static void requireCertifiedNames(Path certificateFile, Collection<String> requiredNames)
+  private static void requireCertifiedNames(Path directory, Collection<String> requiredNames)
       throws IOException, GeneralSecurityException {
-    List<?> certifiedNames =
+    Path certificateFile = directory.resolve(TlsCredentials.CERTIFICATE_FILE);
+    List<String> certifiedNames =
         DurableFiles.exists(certificateFile)
-            ? readCertificate(certificateFile).getSubjectAlternativeNames().stream()
-                .map(name -> name.get(1))
-                .toList()
+            ? TlsCredentials.readFiles(directory).listHostNames()
             : List.of();
     if (certifiedNames.isEmpty() || !certifiedNames.containsAll(requiredNames)) {
       throw new IllegalArgumentException(
@@ -121,105 +101,101 @@ public final class Credentials {
                   certificateFile,
                   requiredNames,
                   certifiedNames,
-                  AUTHORITY_KEY_FILE,
-                  AUTHORITY_CERTIFICATE_FILE));
+                  CertificateAuthority.KEY_FILE,
+                  CertificateAuthority.CERTIFICATE_FILE));
     }
   }
 
-  /**
-   * Writes a node certificate for hostNames, and a new authority unless directory has both files of
-   * one.
-   */
+  /** Writes the operator's certificate for hostNames, and an authority unless directory has one. */
   public static void issueCertificates(Path directory, Collection<String> hostNames) {
-    Set<String> names = new TreeSet<>(hostNames);
-    names.addAll(List.of(CLUSTER_HOST_NAME, "localhost", "127.0.0.1"));
+    CertificateAuthority authority =
+        CertificateAuthority.existsIn(directory)
+            ? CertificateAuthority.openAuthority(directory)
+            : CertificateAuthority.createAuthority(directory);
     try {
-      CertificateIssuer issuer = openAuthority(directory);
-      KeyPair keys = CertificateIssuer.generateKeyPair();
-      writePem(
-          directory.resolve(NODE_CERTIFICATE_FILE),
-          "CERTIFICATE",
-          issuer.issueNodeCertificate(keys.getPublic(), names));
-      writePem(directory.resolve(NODE_KEY_FILE), "PRIVATE KEY", keys.getPrivate().getEncoded());
-      readCertificate(directory.resolve(NODE_CERTIFICATE_FILE))
-          .verify(readCertificate(directory.resolve(AUTHORITY_CERTIFICATE_FILE)).getPublicKey());
+      authority.issueCredentials(NodeIdentity.OPERATOR, hostNames).writeFiles(directory);
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalStateException(
-          "cannot issue a certificate for %s with %s and %s in %s: %s"
-              .formatted(names, AUTHORITY_CERTIFICATE_FILE, AUTHORITY_KEY_FILE, directory, e),
-          e);
+          "cannot issue a certificate for %s in %s: %s".formatted(hostNames, directory, e), e);
     }
-  }
-
-  private static CertificateIssuer openAuthority(Path directory)
-      throws IOException, GeneralSecurityException {
-    Path certificateFile = directory.resolve(AUTHORITY_CERTIFICATE_FILE);
-    Path keyFile = directory.resolve(AUTHORITY_KEY_FILE);
-    if (DurableFiles.exists(certificateFile) && DurableFiles.exists(keyFile)) {
-      return new CertificateIssuer(
-          new KeyPair(readCertificate(certificateFile).getPublicKey(), readPrivateKey(keyFile)));
-    }
-    KeyPair keys = CertificateIssuer.generateKeyPair();
-    var issuer = new CertificateIssuer(keys);
-    writePem(keyFile, "PRIVATE KEY", keys.getPrivate().getEncoded());
-    writePem(certificateFile, "CERTIFICATE", issuer.issueAuthorityCertificate());
-    return issuer;
   }
 
   public static Credentials loadCredentials(Path directory) {
     try {
-      return new Credentials(directory);
+      return new Credentials(directory, TlsCredentials.readFiles(directory));
     } catch (IOException | GeneralSecurityException e) {
-      throw new IllegalArgumentException(
-          "cannot load credentials_directory " + directory + ": " + e, e);
+      throw createLoadFailure(directory, e);
     }
   }
 
-  public byte[] getMasterKey() {
-    return masterKey.clone();
+  /**
+   * Loads credentials whose certificate has role. A process that uses the operator's directory, as
+   * in a test cluster, issues its own under name, and keeps it in memory.
+   */
+  public static Credentials loadCredentials(Path directory, Role role, String name) {
+    try {
+      TlsCredentials tls = TlsCredentials.readFiles(directory);
+      if (tls.getIdentity().hasRole(role)) {
+        return new Credentials(directory, tls);
+      } else if (!CertificateAuthority.existsIn(directory)) {
+        throw new IllegalArgumentException(
+            "%s has the certificate of %s, but this process needs the role %s; create a bundle with 'wimbrel node issue NAME --role %s'"
+                .formatted(directory, tls.getIdentity(), role, role));
+      }
+      return new Credentials(
+          directory,
+          CertificateAuthority.openAuthority(directory)
+              .issueCredentials(new NodeIdentity(name, role), tls.listHostNames()));
+    } catch (IOException | GeneralSecurityException e) {
+      throw createLoadFailure(directory, e);
+    }
   }
 
+  private static IllegalArgumentException createLoadFailure(Path directory, Exception cause) {
+    return new IllegalArgumentException(
+        "cannot load credentials_directory " + directory + ": " + cause, cause);
+  }
+
+  public byte[] getMasterKey() {
+    try {
+      return HexFormat.of().parseHex(readHexSecret(directory.resolve(MASTER_KEY_FILE)));
+    } catch (IOException e) {
+      throw createLoadFailure(directory, e);
+    }
+  }
+
+  /** Throws for a bundle. */
   public String getAdminToken() {
+    if (adminToken == null) {
+      throw new IllegalStateException("only the operator's credentials have " + ADMIN_TOKEN_FILE);
+    }
     return adminToken;
   }
 
-  public KeyManagerFactory getKeyManagers() {
-    return keyManagers;
+  public boolean isAdminToken(String candidate) {
+    return hashToken(candidate).equals(adminTokenDigest);
   }
 
-  public TrustManagerFactory getTrustManagers() {
-    return trustManagers;
+  void writeAdminTokenDigest(Path directory) {
+    writeText(directory.resolve(ADMIN_TOKEN_DIGEST_FILE), adminTokenDigest.toString());
+  }
+
+  public TlsCredentials getTls() {
+    return tls;
+  }
+
+  /** Returns the set that this process enforces. It starts with the directory's revocations. */
+  public RevocationSet getRevocations() {
+    return revocations;
   }
 
   /** Returns a context that presents the node certificate and trusts only the cluster's CA. */
   public SSLContext createSslContext() {
-    try {
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
-      return context;
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("cannot create the TLS context", e);
-    }
+    return tls.createSslContext();
   }
 
-  private static KeyStore createKeyStore() throws IOException, GeneralSecurityException {
-    // The store is never written, so PKCS12's slow password-based encryption would protect nothing.
-    KeyStore store = KeyStore.getInstance("JKS");
-    store.load(null, null);
-    return store;
-  }
-
-  private static PrivateKey readPrivateKey(Path file) throws IOException, GeneralSecurityException {
-    String keyText = Files.readString(file).replaceAll("-----.*-----", "");
-    return KeyFactory.getInstance("EC")
-        .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(keyText)));
-  }
-
-  private static X509Certificate readCertificate(Path file)
-      throws IOException, GeneralSecurityException {
-    try (InputStream input = Files.newInputStream(file)) {
-      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
-    }
+  private static HashCode hashToken(String token) {
+    return Hashing.sha256().hashString(token, StandardCharsets.UTF_8);
   }
 
   private static String readHexSecret(Path file) throws IOException {
@@ -232,11 +208,6 @@ public final class Credentials {
 
   private static void writeSecret(Path file) {
     writeText(file, Secrets.generateHex(SECRET_BYTES));
-  }
-
-  private static void writePem(Path file, String type, byte[] content) {
-    String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content);
-    writeText(file, "-----BEGIN " + type + "-----\n" + body + "\n-----END " + type + "-----");
   }
 
   private static void writeText(Path file, String text) {

@@ -120,7 +120,7 @@ class RpcTransportTest {
                 timeout));
   }
 
-  private static Endpoint findFreeEndpoint() throws IOException {
+  static Endpoint findFreeEndpoint() throws IOException {
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return new Endpoint("127.0.0.1", socket.getLocalPort());
     }

@@ -6,6 +6,7 @@ import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.security.CredentialBundles;
 import io.wimbrel.protocol.security.Credentials;
 import io.wimbrel.protocol.security.SecretFiles;
 import io.wimbrel.protocol.v1.Subscriber;
@@ -53,10 +54,14 @@ final class ClusterFiles {
           "a local cluster serves S3 over HTTP, but s3_certificate_file was set to "
               + config.s3CertificateFile());
     }
-    Credentials.createCredentials(
-        layout.directory().resolve(config.credentialsDirectory()),
-        List.of(NodeSpec.LOOPBACK, "localhost"));
+    Path credentialsDirectory = layout.directory().resolve(config.credentialsDirectory());
+    Credentials.createCredentials(credentialsDirectory, List.of());
+    var bundles = new CredentialBundles(credentialsDirectory);
     for (NodeSpec node : topology.nodes()) {
+      if (node.role() != Role.HOST) {
+        bundles.issueBundle(
+            node.name(), node.role(), List.of(), layout.getBundleDirectory(node.name()));
+      }
       new NetworkTable(layout.getPartitionFile(node.name()))
           .setSite(sites.getSiteIndex(node), sites.getLatency());
     }

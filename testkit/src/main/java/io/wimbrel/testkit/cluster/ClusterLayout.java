@@ -33,6 +33,11 @@ public record ClusterLayout(Path directory) {
     return directory.resolve("nodes").resolve(nodeName);
   }
 
+  /** Returns the node's own credentials. Without them it uses credentials_directory. */
+  public Path getBundleDirectory(String nodeName) {
+    return directory.resolve("bundles").resolve(nodeName);
+  }
+
   /** Returns the directory for a node's fault state, which survives the loss of its disk. */
   Path getControlDirectory(String nodeName) {
     return directory.resolve("control").resolve(nodeName);
@@ -55,6 +60,7 @@ public record ClusterLayout(Path directory) {
     return List.of(
         directory.resolve("nodes"),
         directory.resolve("backups"),
+        directory.resolve("bundles"),
         directory.resolve("control"),
         directory.resolve("credentials"),
         getConfigFile(),

@@ -10,6 +10,7 @@ import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.security.Credentials;
+import io.wimbrel.protocol.security.RevocationSet;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.testkit.hosts.HostControlClient;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
@@ -127,8 +128,16 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
       if (!detached) {
         registerCleanup(layout, processes, resources);
       }
+      RevocationSet revocations =
+          Credentials.loadCredentials(
+                  Path.of(ConfigFiles.readConfig(layout.getConfigFile()).credentialsDirectory()))
+              .getRevocations();
+      List<NodeSpec> nodes =
+          processes.listNodes().stream()
+              .filter(node -> !revocations.isRevoked(node.name()))
+              .toList();
       List<NodeSpec> missingNodes =
-          processes.listNodes().stream().filter(node -> !processes.isRunning(node)).toList();
+          nodes.stream().filter(node -> !processes.isRunning(node)).toList();
       if (!creating) {
         processes.checkPortsFree(missingNodes);
       }
@@ -138,7 +147,7 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
         processes.launchNodes(missingNodes);
         var cluster = new LocalCluster(layout, processes, ports, options.getEvents(), resources);
         cluster.hosts.setKernelLinks(options.getKernelLinks());
-        cluster.completeStart(options.getHosts());
+        cluster.completeStart(nodes, options.getHosts());
         return cluster;
       } catch (RuntimeException e) {
         processes.killNodes(missingNodes);
@@ -166,7 +175,7 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
     resources.addResource(cleanup::run);
   }
 
-  private void completeStart(List<HostSpec> initialHosts) {
+  private void completeStart(List<NodeSpec> nodes, List<HostSpec> initialHosts) {
     ClusterSnapshot snapshot = client.refreshSnapshot();
     hosts.registerNewHosts();
     // The environment file is written last, so its absence means an unfinished creation.
@@ -178,7 +187,7 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
     if (subscriber == null) {
       subscriber = client.createSubscriber(DEFAULT_BUCKET);
     }
-    processes.awaitNodes(processes.listNodes());
+    processes.awaitNodes(nodes);
     hosts.awaitReturningHosts();
     client.awaitShards();
     ClusterFiles.writeEnvironment(layout, listGatewayUris(), subscriber);

@@ -2,6 +2,7 @@ package io.wimbrel.testkit.cluster;
 
 import io.wimbrel.admin.AdminServer;
 import io.wimbrel.admin.RoleLauncher;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
@@ -57,7 +58,7 @@ public final class NodeMain {
                 NodeContext.open(
                     spec.role(),
                     spec.name(),
-                    ConfigFiles.readConfig(layout.getConfigFile()),
+                    readNodeConfig(layout, spec),
                     spec.toEndpoint(),
                     dataDirectory,
                     events,
@@ -78,6 +79,14 @@ public final class NodeMain {
       LoggerFactory.getLogger(NodeMain.class).error("Node {} failed to start", arguments[1], e);
       Runtime.getRuntime().halt(1);
     }
+  }
+
+  private static ClusterConfig readNodeConfig(ClusterLayout layout, NodeSpec node) {
+    ClusterConfig config = ConfigFiles.readConfig(layout.getConfigFile());
+    Path bundleDirectory = layout.getBundleDirectory(node.name());
+    return Files.exists(bundleDirectory)
+        ? config.withCredentialsDirectory(bundleDirectory)
+        : config;
   }
 
   static Path getReadyFile(ClusterLayout layout, NodeSpec node) {

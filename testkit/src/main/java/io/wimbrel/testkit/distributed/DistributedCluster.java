@@ -40,7 +40,7 @@ public final class DistributedCluster implements ControlledCluster, AutoCloseabl
     resources
         .addResource(NodeContext.openClient(config))
         .transport()
-        .startServer(address, List.of(processes));
+        .startAdminServer(address, List.of(processes));
     resources.addResource(processes::stopNodes);
     processes.startNodes(processes.listNodes());
     int lastNodePort =

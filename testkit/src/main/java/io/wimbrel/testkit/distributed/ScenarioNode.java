@@ -251,7 +251,7 @@ public final class ScenarioNode extends NodeFaultServiceGrpc.NodeFaultServiceImp
         PieceCounterSampler.start(context);
       }
       ResourceSampler.start(events);
-      transport.startServer(getControlEndpoint(options.address()), services);
+      transport.startAdminServer(getControlEndpoint(options.address()), services);
       ready = true;
       LOGGER.info("{} is running", options.name());
     } catch (Throwable e) {
