@@ -5,33 +5,54 @@ import io.wimbrel.admin.query.LossQuery;
 import io.wimbrel.cli.option.ConfigOption;
 import io.wimbrel.cli.option.OutputOption;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "subscriber",
-    description = "Manage subscribers. Each has one bucket and one key pair.")
+    description = "Manage subscribers, their keys, states and quotas.",
+    subcommands = SubscriberKeyCommand.class)
 final class SubscriberCommand {
-  @Command(name = "create", description = "Create a subscriber and print its key pair.")
+  private static final String QUOTA_DESCRIPTION = "The most bytes that the subscriber may store.";
+
+  @Command(
+      name = "create",
+      description = "Create a subscriber with a bucket of its name, and print its first key.")
   void createSubscriber(
       @Mixin ConfigOption cluster,
       @Mixin OutputOption output,
-      @Parameters(paramLabel = "NAME") String name) {
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--quota-bytes", paramLabel = "N", description = QUOTA_DESCRIPTION)
+          @Nullable Long quotaBytes) {
+    var request = new SubscriberControl.NewSubscriber(name, quotaBytes);
     output.printResult(
-        cluster.runQuery(access -> SubscriberControl.createSubscriber(access, name)),
+        cluster.runQuery(access -> SubscriberControl.createSubscriber(access, request)),
         SubscriberCommand::formatKeyPair);
   }
 
   @Command(name = "list", description = "List subscribers.")
   void listSubscribers(@Mixin ConfigOption cluster, @Mixin OutputOption output) {
     output.printResult(
-        cluster.runQuery(SubscriberControl::listSubscribers),
-        rows ->
-            TextFormat.formatTable(
-                List.of("NAME", "SHARD", "ACCESS KEY"),
-                rows,
-                row -> List.of(row.name(), row.shardId(), row.accessKeyId())));
+        cluster.runQuery(SubscriberControl::listSubscribers), SubscriberCommand::formatRows);
+  }
+
+  @Command(name = "update", description = "Change a subscriber's state or quota.")
+  void updateSubscriber(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--state", paramLabel = "STATE", description = "${COMPLETION-CANDIDATES}.")
+          SubscriberControl.@Nullable State state,
+      @Option(names = "--quota-bytes", paramLabel = "N", description = QUOTA_DESCRIPTION)
+          @Nullable Long quotaBytes,
+      @Option(names = "--no-quota", description = "Remove the quota.") boolean removeQuota) {
+    var update = new SubscriberControl.Update(state, quotaBytes, removeQuota);
+    output.printResult(
+        cluster.runQuery(access -> SubscriberControl.updateSubscriber(access, name, update)),
+        row -> formatRows(List.of(row)));
   }
 
   @Command(name = "usage", description = "Count each subscriber's saved files and their bytes.")
@@ -47,7 +68,7 @@ final class SubscriberCommand {
 
   @Command(
       name = "rotate-key",
-      description = "Replace a subscriber's key pair and print the new one.")
+      description = "Replace a subscriber's first key and print the new one.")
   void rotateKey(
       @Mixin ConfigOption cluster,
       @Mixin OutputOption output,
@@ -57,7 +78,7 @@ final class SubscriberCommand {
         SubscriberCommand::formatKeyPair);
   }
 
-  @Command(name = "delete", description = "Delete a subscriber whose bucket is empty.")
+  @Command(name = "delete", description = "Delete a subscriber whose buckets are empty.")
   void deleteSubscriber(
       @Mixin ConfigOption cluster,
       @Mixin OutputOption output,
@@ -66,8 +87,22 @@ final class SubscriberCommand {
     output.printMessage("Subscriber " + name + " is deleted.");
   }
 
+  private static String formatRows(List<SubscriberControl.Row> rows) {
+    return TextFormat.formatTable(
+        List.of("NAME", "SHARD", "ACCESS KEY", "STATE", "QUOTA", "BUCKETS"),
+        rows,
+        row ->
+            List.of(
+                row.name(),
+                row.shardId(),
+                row.accessKeyId(),
+                row.state(),
+                row.quotaBytes() == null ? "none" : TextFormat.formatBytes(row.quotaBytes()),
+                String.join(", ", row.buckets())));
+  }
+
   private static String formatKeyPair(SubscriberControl.KeyPair keys) {
-    return "export WIMBREL_BUCKET=%s%nexport AWS_ACCESS_KEY_ID=%s%nexport AWS_SECRET_ACCESS_KEY=%s"
-        .formatted(keys.name(), keys.accessKeyId(), keys.secretAccessKey());
+    return "export WIMBREL_BUCKET=%s%n%s"
+        .formatted(keys.name(), SubscriberKeyCommand.formatKeyPair(keys));
   }
 }

@@ -2,7 +2,10 @@ package io.wimbrel.admin.query;
 
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.cluster.OwnedBucket;
+import io.wimbrel.protocol.cluster.SubscriberRecords;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
@@ -77,11 +80,23 @@ public final class ClusterAccess {
   public Subscriber fetchSubscriber(String name) {
     Subscriber subscriber = fetchSnapshot().findSubscriber(name);
     if (subscriber == null) {
-      throw Status.NOT_FOUND
-          .withDescription("bucket '" + name + "' does not exist")
-          .asRuntimeException();
+      throw createNotFound("subscriber", name);
     }
     return subscriber;
+  }
+
+  public OwnedBucket fetchBucket(String name) {
+    OwnedBucket bucket = fetchSnapshot().findBucket(name);
+    if (bucket == null) {
+      throw createNotFound("bucket", name);
+    }
+    return bucket;
+  }
+
+  private static StatusRuntimeException createNotFound(String type, String name) {
+    return Status.NOT_FOUND
+        .withDescription(type + " '" + name + "' does not exist")
+        .asRuntimeException();
   }
 
   public List<HostRecord> fetchHosts(Collection<Integer> hostIds) {
@@ -111,11 +126,16 @@ public final class ClusterAccess {
         .toList();
   }
 
-  /** Returns a header with a new request id. */
+  /** Returns a header for the first bucket of subscriber. */
   public static RequestHeader createHeader(Subscriber subscriber) {
+    return createHeader(new OwnedBucket(subscriber, SubscriberRecords.getFirstBucket(subscriber)));
+  }
+
+  /** Returns a header with a new request id. */
+  public static RequestHeader createHeader(OwnedBucket bucket) {
     return RequestHeader.newBuilder()
-        .setShardId(subscriber.getShardId())
-        .setSubscriberId(subscriber.getSubscriberId())
+        .setShardId(bucket.getShardId())
+        .setSubscriberId(bucket.getBucketId())
         .setRequestId(Rpcs.newRequestId())
         .build();
   }

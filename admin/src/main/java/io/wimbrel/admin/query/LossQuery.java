@@ -9,11 +9,12 @@ import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.protocol.v1.SubscriberTotals;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Totals saved and unavailable files by subscriber. It fails unless every shard answers. */
@@ -70,8 +71,16 @@ public final class LossQuery {
                 .setAffectedOnly(true)
                 .setSampleChunks(SAMPLE_CHUNKS / access.getConfig().shardCount()));
     ClusterSnapshot snapshot = access.fetchSnapshot();
+    Map<Integer, SubscriberTotals> buckets = indexByBucket(shards);
+    // The totals of an affected subscriber include its unaffected buckets.
+    if (buckets.keySet().stream()
+        .map(snapshot::findBucketById)
+        .anyMatch(bucket -> bucket != null && bucket.owner().getAdditionalBucketsCount() > 0)) {
+      indexByBucket(fetchTotals(access, FileTotalsRequest.newBuilder()))
+          .forEach(buckets::putIfAbsent);
+    }
     List<Usage> subscribers =
-        streamUsage(snapshot, shards)
+        streamUsage(snapshot, buckets.values())
             .filter(usage -> usage.unavailableFiles() > 0)
             .sorted(
                 Comparator.<Usage>comparingDouble(
@@ -101,7 +110,7 @@ public final class LossQuery {
   /** Lists every subscriber, by descending bytes. */
   public static List<StoredFiles> listUsage(ClusterAccess access) {
     List<FileTotals> shards = fetchTotals(access, FileTotalsRequest.newBuilder());
-    return streamUsage(access.fetchSnapshot(), shards)
+    return streamUsage(access.fetchSnapshot(), indexByBucket(shards).values())
         .sorted(Comparator.comparingLong(Usage::bytes).reversed().thenComparing(Usage::name))
         .map(usage -> new StoredFiles(usage.name(), usage.files(), usage.bytes()))
         .toList();
@@ -115,25 +124,34 @@ public final class LossQuery {
         SCAN_TIMEOUT);
   }
 
-  private static Stream<Usage> streamUsage(ClusterSnapshot snapshot, List<FileTotals> shards) {
-    Map<Integer, SubscriberTotals> totalsById =
-        shards.stream()
-            .flatMap(shard -> shard.getSubscribersList().stream())
-            .collect(Collectors.toMap(SubscriberTotals::getSubscriberId, totals -> totals));
-    return Stream.concat(
-            totalsById.keySet().stream(),
-            snapshot.getSubscribers().stream().map(Subscriber::getSubscriberId))
-        .distinct()
-        .map(subscriberId -> {
-          SubscriberTotals totals =
-              totalsById.getOrDefault(subscriberId, SubscriberTotals.getDefaultInstance());
-          return new Usage(
-              HealthQuery.getBucketName(snapshot, subscriberId),
-              totals.getFileCount(),
-              totals.getByteCount(),
-              totals.getUnavailableFileCount(),
-              totals.getUnavailableByteCount());
-        });
+  private static Map<Integer, SubscriberTotals> indexByBucket(List<FileTotals> shards) {
+    Map<Integer, SubscriberTotals> buckets = new HashMap<>();
+    shards.stream()
+        .flatMap(shard -> shard.getSubscribersList().stream())
+        .forEach(bucket -> buckets.put(bucket.getSubscriberId(), bucket));
+    return buckets;
+  }
+
+  /** Sums the buckets of each subscriber. */
+  private static Stream<Usage> streamUsage(
+      ClusterSnapshot snapshot, Collection<SubscriberTotals> buckets) {
+    Map<String, Usage> usageByName = new HashMap<>();
+    for (Subscriber subscriber : snapshot.getSubscribers()) {
+      usageByName.put(subscriber.getName(), new Usage(subscriber.getName(), 0, 0, 0, 0));
+    }
+    for (SubscriberTotals bucket : buckets) {
+      String name = BucketNames.resolveNames(snapshot, bucket.getSubscriberId()).subscriber();
+      Usage sum = usageByName.getOrDefault(name, new Usage(name, 0, 0, 0, 0));
+      usageByName.put(
+          name,
+          new Usage(
+              name,
+              sum.files() + bucket.getFileCount(),
+              sum.bytes() + bucket.getByteCount(),
+              sum.unavailableFiles() + bucket.getUnavailableFileCount(),
+              sum.unavailableBytes() + bucket.getUnavailableByteCount()));
+    }
+    return usageByName.values().stream();
   }
 
   private static RankedHost describeHost(ClusterSnapshot snapshot, HostRanking.Rank rank) {

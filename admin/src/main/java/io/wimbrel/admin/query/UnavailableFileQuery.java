@@ -4,6 +4,8 @@ import static io.wimbrel.protocol.config.Ranges.checkRange;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.cluster.SubscriberRecords;
+import io.wimbrel.protocol.v1.BucketRecord;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.protocol.v1.UnavailableFile;
@@ -13,7 +15,7 @@ import java.util.Base64;
 import java.util.List;
 
 /**
- * Pages through the unavailable files by shard, subscriber and key. That order does not depend on
+ * Pages through the unavailable files by shard, bucket and key. That order does not depend on
  * health, so a file that stays unavailable appears exactly once while hosts come and go.
  */
 public final class UnavailableFileQuery {
@@ -38,11 +40,8 @@ public final class UnavailableFileQuery {
   public static Page fetchPage(
       ClusterAccess access, String subscriberName, String after, int limit) {
     checkRange("limit", limit, 1, MAX_PAGE_FILES);
-    UnavailableFilesRequest.Builder request = createRequest(access, subscriberName, after);
-    int endShardId =
-        request.getSingleSubscriber() ? request.getShardId() + 1 : access.getConfig().shardCount();
     List<UnavailableFile> files = new ArrayList<>();
-    while (request.getShardId() < endShardId) {
+    for (UnavailableFilesRequest.Builder request : createRequests(access, subscriberName, after)) {
       files.addAll(
           access
               .runJobOnShard(
@@ -61,25 +60,50 @@ public final class UnavailableFileQuery {
             files,
             TOKEN_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(position));
       }
-      request = UnavailableFilesRequest.newBuilder().setShardId(request.getShardId() + 1);
     }
     return createPage(access, files, "");
   }
 
-  private static UnavailableFilesRequest.Builder createRequest(
+  /**
+   * Returns a request for each shard, or each bucket of the subscriber, from the position after.
+   */
+  private static List<UnavailableFilesRequest.Builder> createRequests(
       ClusterAccess access, String subscriberName, String after) {
-    var request = after.isEmpty() ? UnavailableFilesRequest.newBuilder() : parseToken(after);
-    if (!subscriberName.isEmpty()) {
-      Subscriber subscriber = access.fetchSubscriber(subscriberName);
-      if (!after.isEmpty() && request.getSubscriberId() != subscriber.getSubscriberId()) {
-        throw new IllegalArgumentException("after is not a token of subscriber " + subscriberName);
+    var position = after.isEmpty() ? UnavailableFilesRequest.newBuilder() : parseToken(after);
+    List<UnavailableFilesRequest.Builder> requests = new ArrayList<>();
+    if (subscriberName.isEmpty() && !position.getSingleSubscriber()) {
+      for (int shardId = position.getShardId();
+          shardId < access.getConfig().shardCount();
+          shardId++) {
+        requests.add(
+            requests.isEmpty()
+                ? position
+                : UnavailableFilesRequest.newBuilder().setShardId(shardId));
       }
-      request
-          .setShardId(subscriber.getShardId())
-          .setSubscriberId(subscriber.getSubscriberId())
-          .setSingleSubscriber(true);
+      return requests;
     }
-    return request;
+    // A token retains the subscriber of its list.
+    String name =
+        after.isEmpty()
+            ? subscriberName
+            : BucketNames.resolveNames(access.fetchSnapshot(), position.getSubscriberId())
+                .subscriber();
+    Subscriber subscriber =
+        access.fetchSubscriber(subscriberName.isEmpty() ? name : subscriberName);
+    if (!subscriber.getName().equals(name)) {
+      throw new IllegalArgumentException("after is not a token of subscriber " + subscriberName);
+    }
+    return SubscriberRecords.listBuckets(subscriber).stream()
+        .map(BucketRecord::getBucketId)
+        .filter(bucketId -> bucketId >= position.getSubscriberId())
+        .sorted()
+        .map(bucketId ->
+            UnavailableFilesRequest.newBuilder()
+                .setShardId(subscriber.getShardId())
+                .setSubscriberId(bucketId)
+                .setSingleSubscriber(true)
+                .setAfterKey(bucketId == position.getSubscriberId() ? position.getAfterKey() : ""))
+        .toList();
   }
 
   private static UnavailableFilesRequest.Builder parseToken(String token) {
@@ -102,10 +126,10 @@ public final class UnavailableFileQuery {
   }
 
   private static Row convertFile(ClusterSnapshot snapshot, UnavailableFile file) {
-    String bucket = HealthQuery.getBucketName(snapshot, file.getSubscriberId());
+    var names = BucketNames.resolveNames(snapshot, file.getSubscriberId());
     return new Row(
-        bucket,
-        bucket + "/" + file.getKey(),
+        names.subscriber(),
+        names.bucket() + "/" + file.getKey(),
         file.getSize(),
         file.getHealth(),
         file.getUndecodable());

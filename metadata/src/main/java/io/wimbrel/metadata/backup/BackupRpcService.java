@@ -51,16 +51,21 @@ public final class BackupRpcService extends BackupServiceGrpc.BackupServiceImplB
     TargetCalls.callForRpc(ADOPTION_TIMEOUT, guard::verifyTarget);
   }
 
-  /** Blocks until subscriber, whose previous key is revoked, is durable in the verified target. */
+  /** Blocks until subscriber is durable in the verified target. */
+  public void writeSubscriber(Subscriber subscriber) throws IOException {
+    TargetCalls.callWithTimeout(
+        TIMEOUT,
+        () -> {
+          guard.verifyTarget();
+          new KeyDirectory(target).writeSubscriber(subscriber);
+          return guard.verifyTarget();
+        });
+  }
+
+  /** As {@link #writeSubscriber}, for a subscriber whose previous key is revoked. */
   public void recordRevocation(Subscriber subscriber) {
     try {
-      TargetCalls.callWithTimeout(
-          TIMEOUT,
-          () -> {
-            guard.verifyTarget();
-            new KeyDirectory(target).writeSubscriber(subscriber);
-            return guard.verifyTarget();
-          });
+      writeSubscriber(subscriber);
     } catch (IOException e) {
       String cause = TargetCalls.describeFailure(e);
       throw Status.FAILED_PRECONDITION

@@ -5,7 +5,6 @@ import io.wimbrel.metadata.backup.v1.KeyRecords;
 import io.wimbrel.metadata.cluster.IssuedRecords;
 import io.wimbrel.metadata.cluster.IssuedRecords.Counters;
 import io.wimbrel.metadata.cluster.v1.BackupPosition;
-import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.Subscriber;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -129,10 +128,7 @@ final class KeyDirectory {
         : BackupTarget.describeMismatch(source.getFoundPosition(), expected);
   }
 
-  /**
-   * Returns issued with the highest counters and newest key pairs of sources. A subscriber that was
-   * deleted since gets a key pair that nobody knows, so that a rotation gives access to its files.
-   */
+  /** Returns issued with the highest counters, and with the later changes of its subscribers. */
   static IssuedRecords mergeRecords(IssuedRecords issued, List<KeyRecords> sources) {
     Counters counters = issued.counters();
     Map<String, Subscriber> newestRecords = new HashMap<>();
@@ -142,23 +138,14 @@ final class KeyDirectory {
         newestRecords.merge(formatIdentity(record), record, BinaryOperator.maxBy(RECORD_ORDER));
       }
     }
-    List<Subscriber> subscribers = new ArrayList<>();
-    for (Subscriber subscriber : issued.subscribers()) {
-      Subscriber newest = newestRecords.get(formatIdentity(subscriber));
-      if (newest == null
-          || newest.getVersion() <= subscriber.getVersion()
-          || subscriber.getDeleted()) {
-        subscribers.add(subscriber);
-        continue;
-      }
-      Subscriber keySource =
-          newest.getDeleted() ? Secrets.generateSubscriber(subscriber.getName()) : newest;
-      subscribers.add(
-          subscriber.toBuilder()
-              .setAccessKeyId(keySource.getAccessKeyId())
-              .setSecretAccessKey(keySource.getSecretAccessKey())
-              .build());
-    }
+    List<Subscriber> subscribers =
+        SubscriberMerge.mergeSubscribers(
+            issued.subscribers(),
+            subscriber -> newestRecords.getOrDefault(formatIdentity(subscriber), subscriber),
+            sources.stream()
+                .filter(KeyRecords::hasCompleteVersion)
+                .mapToLong(KeyRecords::getCompleteVersion)
+                .min());
     return new IssuedRecords(subscribers, counters, issued.backupPosition());
   }
 

@@ -116,6 +116,7 @@ public final class MetadataBackup {
               writer.writeRecord(
                   createManifest(context.config(), startTime, version.getFeatureLevel()).toBuilder()
                       .setPosition(position)
+                      .setStartVersion(version.getVersion())
                       .build());
               try {
                 copyGroups(context, version, writer);

@@ -122,6 +122,8 @@ public final class ClusterStateMachine
           SubscriberCommands.rotateKey(tables, command.getRotateSubscriberKey(), logIndex);
       case DELETE_SUBSCRIBER ->
           SubscriberCommands.deleteSubscriber(tables, command.getDeleteSubscriber(), logIndex);
+      case CHANGE_SUBSCRIBER ->
+          SubscriberChanges.applyChange(tables, command.getChangeSubscriber(), logIndex);
       case EXPIRE_HOSTS -> HostCommands.expireHosts(tables, command.getExpireHosts(), logIndex);
       case UPDATE_SETTINGS -> updateSettings(command.getUpdateSettings(), logIndex);
       case REPLACE_LEASE -> replaceLease(command.getReplaceLease(), logIndex);

@@ -1,7 +1,5 @@
 package io.wimbrel.metadata.cluster;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -78,9 +76,7 @@ final class ClusterTables {
   private final HistoryTable history;
   private final NavigableMap<Integer, HostRecord> hosts = new TreeMap<>();
   private final Map<ByteString, HostRecord> hostsByIdentity = new HashMap<>();
-  private final NavigableMap<Integer, Subscriber> subscribers = new TreeMap<>();
-  private final Map<String, Subscriber> subscribersByName = new HashMap<>();
-  private final Multiset<Integer> subscriberShardIds = HashMultiset.create();
+  private final SubscriberTable subscribers = new SubscriberTable();
   private final ClusterVersion.Builder version = ClusterVersion.newBuilder();
   private Settings settings = Settings.getDefaultInstance();
   private SchedulerLease lease = SchedulerLease.getDefaultInstance();
@@ -89,7 +85,6 @@ final class ClusterTables {
   private HostExpiryPass hostExpiryPass = HostExpiryPass.getDefaultInstance();
   private volatile BackupPosition backupPosition = BackupPosition.getDefaultInstance();
   private long hostTableVersion;
-  private long subscriberTableVersion;
 
   ClusterTables(MetadataStore store) {
     this.store = store;
@@ -103,7 +98,7 @@ final class ClusterTables {
       switch (key[0]) {
         case VERSION_TABLE -> version.mergeFrom(value);
         case HOST_TABLE -> indexHost(HostRecord.parseFrom(value));
-        case SUBSCRIBER_TABLE -> indexSubscriber(Subscriber.parseFrom(value));
+        case SUBSCRIBER_TABLE -> subscribers.indexSubscriber(Subscriber.parseFrom(value));
         case SETTINGS_TABLE -> settings = Settings.parseFrom(value);
         case LEASE_TABLE -> lease = SchedulerLease.parseFrom(value);
         case ID_FLOOR_TABLE -> idFloors = IdFloors.parseFrom(value);
@@ -208,14 +203,14 @@ final class ClusterTables {
     return hostsByIdentity.get(identity);
   }
 
-  /** Returns the newest subscriber with this name, which may be deleted. */
-  @Nullable Subscriber findSubscriber(String name) {
-    return subscribersByName.get(name);
+  /** For reading; {@link #putSubscriber} changes it. */
+  SubscriberTable getSubscribers() {
+    return subscribers;
   }
 
   IssuedRecords getIssuedRecords() {
     return new IssuedRecords(
-        List.copyOf(subscribers.values()),
+        subscribers.listAll(),
         new IssuedRecords.Counters(getNextHostId(), getNextSubscriberId(), store.getAppliedIndex()),
         backupPosition);
   }
@@ -254,13 +249,16 @@ final class ClusterTables {
     return Math.max(idFloors.getHostId(), hosts.isEmpty() ? 1 : hosts.lastKey() + 1);
   }
 
-  int countSubscribers(int shardId) {
-    return subscriberShardIds.count(shardId);
+  int getNextSubscriberId() {
+    return Math.max(idFloors.getSubscriberId(), subscribers.getLastId() + 1);
   }
 
-  int getNextSubscriberId() {
-    return Math.max(
-        idFloors.getSubscriberId(), subscribers.isEmpty() ? 1 : subscribers.lastKey() + 1);
+  /** Stores the next id, because the record of a deleted bucket does not stay. */
+  int allocateBucketId() {
+    int bucketId = getNextSubscriberId();
+    idFloors = idFloors.toBuilder().setSubscriberId(bucketId + 1).build();
+    writeRecord(ID_FLOOR_TABLE, 0, idFloors);
+    return bucketId;
   }
 
   /**
@@ -321,7 +319,7 @@ final class ClusterTables {
 
   Subscriber putSubscriber(Subscriber.Builder builder, long logIndex) {
     Subscriber subscriber = builder.setVersion(logIndex).build();
-    indexSubscriber(subscriber);
+    subscribers.indexSubscriber(subscriber);
     writeRecord(SUBSCRIBER_TABLE, subscriber.getSubscriberId(), subscriber);
     version.setVersion(logIndex);
     return subscriber;
@@ -360,10 +358,8 @@ final class ClusterTables {
           .filter(host -> hostsExpired || host.getVersion() > knownVersion)
           .forEach(update::addHosts);
     }
-    if (!request.getOmitSubscribers() && subscriberTableVersion > knownVersion) {
-      subscribers.values().stream()
-          .filter(subscriber -> subscriber.getVersion() > knownVersion)
-          .forEach(update::addSubscribers);
+    if (!request.getOmitSubscribers()) {
+      update.addAllSubscribers(subscribers.listChangedAfter(knownVersion));
     }
     if (placement.getVersion() > knownVersion) {
       update.setPlacement(placement);
@@ -375,18 +371,6 @@ final class ClusterTables {
     hosts.put(host.getStatus().getHostId(), host);
     hostsByIdentity.put(host.getIdentity(), host);
     hostTableVersion = Math.max(hostTableVersion, host.getVersion());
-  }
-
-  private void indexSubscriber(Subscriber subscriber) {
-    Subscriber previous = subscribers.put(subscriber.getSubscriberId(), subscriber);
-    if (previous != null && !previous.getDeleted()) {
-      subscriberShardIds.remove(previous.getShardId());
-    }
-    if (!subscriber.getDeleted()) {
-      subscriberShardIds.add(subscriber.getShardId());
-    }
-    subscribersByName.put(subscriber.getName(), subscriber);
-    subscriberTableVersion = Math.max(subscriberTableVersion, subscriber.getVersion());
   }
 
   private void writeRecord(byte table, int id, Message value) {

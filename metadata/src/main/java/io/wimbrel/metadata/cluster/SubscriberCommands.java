@@ -5,22 +5,28 @@ import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.v1.Subscriber;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** Validates and applies the commands that change subscribers. */
+/**
+ * Validates and applies the commands that create and delete subscribers, and rotate their first
+ * keys.
+ */
 final class SubscriberCommands {
+  static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]");
+
   private SubscriberCommands() {}
 
   static Subscriber createSubscriber(
       ClusterTables tables, Subscriber request, int shardId, long logIndex) {
-    if (!request.getName().matches("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]")) {
+    if (!NAME.matcher(request.getName()).matches()) {
       throw createRejection(
           Status.INVALID_ARGUMENT,
           request,
           "must be named with 3 to 63 lower-case letters, digits, dots and hyphens, starting and ending with a letter or digit");
     }
-    requireKeyPair(request);
-    Subscriber existing = tables.findSubscriber(request.getName());
+    requireKeyPair(request, request.getAccessKeyId(), request.getSecretAccessKey());
+    Subscriber existing = tables.getSubscribers().findByName(request.getName());
     if (existing != null && !existing.getDeleted()) {
       if (existing.getSecretAccessKey().equals(request.getSecretAccessKey())) {
         return existing;
@@ -29,6 +35,10 @@ final class SubscriberCommands {
     }
     if (existing != null) {
       requireUnchanged(tables, existing, request);
+    }
+    if (tables.getSubscribers().findNameOwnerId(request.getName()) != 0) {
+      throw createRejection(
+          Status.ALREADY_EXISTS, request, "cannot be created, because a bucket has that name");
     }
     int subscriberId = tables.getNextSubscriberId();
     return tables.putSubscriber(
@@ -42,20 +52,22 @@ final class SubscriberCommands {
    */
   static int chooseShard(ClusterTables tables, List<Long> shardChunkCounts) {
     long chunkCount = shardChunkCounts.stream().mapToLong(Long::longValue).sum();
+    SubscriberTable subscribers = tables.getSubscribers();
     int subscriberCount =
-        IntStream.range(0, shardChunkCounts.size()).map(tables::countSubscribers).sum();
+        IntStream.range(0, shardChunkCounts.size()).map(subscribers::countSubscribers).sum();
     long meanChunkCount = Math.max(1, chunkCount / Math.max(1, subscriberCount));
     return IntStream.range(0, shardChunkCounts.size())
         .boxed()
         .min(
             Comparator.comparingLong(shardId ->
-                shardChunkCounts.get(shardId) + meanChunkCount * tables.countSubscribers(shardId)))
+                shardChunkCounts.get(shardId)
+                    + meanChunkCount * subscribers.countSubscribers(shardId)))
         .orElseThrow();
   }
 
   static Subscriber rotateKey(ClusterTables tables, Subscriber request, long logIndex) {
-    requireKeyPair(request);
-    Subscriber existing = tables.findSubscriber(request.getName());
+    requireKeyPair(request, request.getAccessKeyId(), request.getSecretAccessKey());
+    Subscriber existing = tables.getSubscribers().findByName(request.getName());
     if (existing == null || existing.getDeleted()) {
       throw createRejection(Status.NOT_FOUND, request, "does not exist");
     }
@@ -71,13 +83,25 @@ final class SubscriberCommands {
 
   /** Requires the subscriber id, so that a delayed retry cannot delete a successor of that name. */
   static Subscriber deleteSubscriber(ClusterTables tables, Subscriber request, long logIndex) {
-    Subscriber existing = tables.findSubscriber(request.getName());
+    Subscriber existing = tables.getSubscribers().findByName(request.getName());
     if (existing == null || existing.getSubscriberId() != request.getSubscriberId()) {
       throw createRejection(
           Status.NOT_FOUND, request, "with id " + request.getSubscriberId() + " does not exist");
     }
+    if (existing.getAdditionalBucketsCount() > 0) {
+      throw createRejection(
+          Status.ABORTED,
+          request,
+          "still has bucket " + existing.getAdditionalBuckets(0).getName());
+    }
     return tables.putSubscriber(
-        existing.toBuilder().setDeleted(true).clearAccessKeyId().clearSecretAccessKey(), logIndex);
+        existing.toBuilder()
+            .setDeleted(true)
+            .clearAccessKeyId()
+            .clearSecretAccessKey()
+            .clearAdditionalKeys()
+            .clearDeletedBuckets(),
+        logIndex);
   }
 
   private static void requireUnchanged(
@@ -86,15 +110,14 @@ final class SubscriberCommands {
         "subscriber '" + request.getName() + "'", existing.getVersion(), request.getVersion());
   }
 
-  private static void requireKeyPair(Subscriber request) {
-    if (request.getAccessKeyId().isEmpty() || request.getSecretAccessKey().isEmpty()) {
+  static void requireKeyPair(Subscriber request, String accessKeyId, String secretAccessKey) {
+    if (accessKeyId.isEmpty() || secretAccessKey.isEmpty()) {
       throw createRejection(
           Status.INVALID_ARGUMENT, request, "needs an access_key_id and a secret_access_key");
     }
   }
 
-  private static StatusRuntimeException createRejection(
-      Status status, Subscriber request, String problem) {
+  static StatusRuntimeException createRejection(Status status, Subscriber request, String problem) {
     return status
         .withDescription("subscriber '" + request.getName() + "' " + problem)
         .asRuntimeException();

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Reads the keys and buckets of a subscriber, whose record has the first of each inline. */
+/** Accesses the keys and buckets of a subscriber, whose record has the first of each inline. */
 public final class SubscriberRecords {
   private SubscriberRecords() {}
 
@@ -49,6 +49,16 @@ public final class SubscriberRecords {
     }
     buckets.addAll(subscriber.getAdditionalBucketsList());
     return buckets;
+  }
+
+  /** Makes buckets the result of {@link #listBuckets}. */
+  public static Subscriber.Builder replaceBuckets(
+      Subscriber subscriber, List<BucketRecord> buckets) {
+    List<BucketRecord> additionalBuckets = new ArrayList<>(buckets);
+    return subscriber.toBuilder()
+        .setFirstBucketDeleted(!additionalBuckets.remove(getFirstBucket(subscriber)))
+        .clearAdditionalBuckets()
+        .addAllAdditionalBuckets(additionalBuckets);
   }
 
   public static Optional<BucketRecord> findBucket(Subscriber subscriber, String name) {

@@ -1,5 +1,6 @@
 package io.wimbrel.protocol.security;
 
+import io.wimbrel.protocol.v1.AccessKey;
 import io.wimbrel.protocol.v1.Subscriber;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -21,13 +22,22 @@ public final class Secrets {
     return HexFormat.of().formatHex(generateBytes(byteCount));
   }
 
-  /** Returns a subscriber record with a new S3 key pair. */
-  public static Subscriber generateSubscriber(String name) {
-    return Subscriber.newBuilder()
-        .setName(name)
+  /** Returns a new S3 key pair. */
+  public static AccessKey.Builder generateAccessKey() {
+    return AccessKey.newBuilder()
         .setAccessKeyId("WB" + generateHex(9).toUpperCase(Locale.ROOT))
         .setSecretAccessKey(generateHex(20))
-        .setCreatedAtMs(System.currentTimeMillis())
+        .setCreatedAtMs(System.currentTimeMillis());
+  }
+
+  /** Returns a subscriber record with a new S3 key pair. */
+  public static Subscriber generateSubscriber(String name) {
+    AccessKey.Builder key = generateAccessKey();
+    return Subscriber.newBuilder()
+        .setName(name)
+        .setAccessKeyId(key.getAccessKeyId())
+        .setSecretAccessKey(key.getSecretAccessKey())
+        .setCreatedAtMs(key.getCreatedAtMs())
         .build();
   }
 }
