@@ -2,6 +2,9 @@ package io.wimbrel.gateway;
 
 import io.grpc.MethodDescriptor;
 import io.micrometer.core.instrument.Gauge;
+import io.wimbrel.gateway.accounting.AccessLog;
+import io.wimbrel.gateway.accounting.RequestMeter;
+import io.wimbrel.gateway.accounting.RotatingFile;
 import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.gateway.api.S3Handler;
 import io.wimbrel.gateway.auth.ClusterSubscriberDirectory;
@@ -9,6 +12,7 @@ import io.wimbrel.gateway.storage.EpochHolds;
 import io.wimbrel.gateway.storage.ObjectStore;
 import io.wimbrel.gateway.storage.ReadRetryPolicy;
 import io.wimbrel.gateway.storage.ShardCaller;
+import io.wimbrel.protocol.billing.UsageReporter;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
@@ -19,11 +23,14 @@ import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
+import io.wimbrel.protocol.v1.UsageKind;
 import io.wimbrel.transfer.Transfers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.server.RequestLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,19 +112,22 @@ public final class GatewayNode implements Node {
             store,
             limits,
             context.metrics());
+    RequestLog requestLog = openRequestLog(context, view);
     Endpoint address = context.listenAddress();
     if (config.s3CertificateFile().isEmpty()) {
       startServer(
           context,
           address.isLoopback() ? null : context.credentials().createSslContext(),
           handler,
+          requestLog,
           subscribers);
       return;
     }
     var reloader =
         new CertificateReloader(
             Path.of(config.s3CertificateFile()), Path.of(config.s3PrivateKeyFile()));
-    GatewayServer server = startServer(context, reloader.getSslContext(), handler, subscribers);
+    GatewayServer server =
+        startServer(context, reloader.getSslContext(), handler, requestLog, subscribers);
     resources.addResource(
         PeriodicTask.start(
             "s3-certificate",
@@ -129,16 +139,30 @@ public final class GatewayNode implements Node {
         .register(context.metrics());
   }
 
+  /** Without a data directory, the access log is part of the process's log. */
+  private RequestLog openRequestLog(NodeContext context, ClusterView view) {
+    Consumer<String> output =
+        context.dataDirectory().toString().isEmpty()
+            ? LoggerFactory.getLogger(AccessLog.class)::info
+            : resources.addResource(new RotatingFile(context.dataDirectory().resolve("access.log")))
+                ::appendLine;
+    var reporter =
+        resources.addResource(new UsageReporter(context, view, UsageKind.USAGE_KIND_SUBSCRIBER));
+    return new RequestLog.Collection(new RequestMeter(reporter::addUsage), new AccessLog(output));
+  }
+
   private GatewayServer startServer(
       NodeContext context,
       @Nullable SSLContext sslContext,
       S3Handler handler,
+      RequestLog requestLog,
       ClusterSubscriberDirectory subscribers) {
     return resources.addResource(
         new GatewayServer(
             context.listenAddress().toBindAddress(),
             sslContext,
             handler,
+            requestLog,
             subscribers::isLeaderReachable,
             Duration.ofSeconds(context.config().gatewayDrainS())));
   }

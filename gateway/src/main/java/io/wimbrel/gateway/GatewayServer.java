@@ -11,6 +11,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.RequestLog;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
@@ -45,6 +46,7 @@ final class GatewayServer implements AutoCloseable {
       InetSocketAddress address,
       @Nullable SSLContext sslContext,
       S3Handler handler,
+      RequestLog requestLog,
       BooleanSupplier leaderCheck,
       Duration drainTime) {
     this.drainTime = drainTime;
@@ -82,6 +84,7 @@ final class GatewayServer implements AutoCloseable {
     readiness = new ReadinessHandler(handler, leaderCheck);
     requests = new GracefulHandler(readiness);
     server.setHandler(requests);
+    server.setRequestLog(requestLog);
     try {
       server.start();
     } catch (Exception e) {

@@ -34,6 +34,7 @@ import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.awaitility.Awaitility;
+import org.eclipse.jetty.server.RequestLog;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -76,6 +77,7 @@ final class GatewayFixture implements AutoCloseable {
   final S3Client client;
   final ObjectStore store;
   volatile boolean leaderReachable = true;
+  volatile RequestLog requestLog = (_, _) -> {};
   volatile int featureLevel = FeatureLevels.getSupportedLevel();
   volatile Function<SubscriberChange, Subscriber> changeHandler =
       _ -> {
@@ -133,6 +135,7 @@ final class GatewayFixture implements AutoCloseable {
             new InetSocketAddress("127.0.0.1", 0),
             sslContext,
             new S3Handler(new FixedSubscribers(), "localhost", namespace, store, limits, metrics),
+            (request, response) -> requestLog.log(request, response),
             () -> leaderReachable,
             Duration.ofSeconds(3));
     endpoint =

@@ -30,6 +30,8 @@ import io.wimbrel.protocol.v1.PutFilesRequest;
 import io.wimbrel.protocol.v1.PutFilesResponse;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.ShardRequest;
+import io.wimbrel.protocol.v1.StoredBytes;
+import io.wimbrel.protocol.v1.StoredBytesRequest;
 import io.wimbrel.protocol.v1.UpdateAttributesRequest;
 import io.wimbrel.protocol.v1.UpdateAttributesResponse;
 import io.wimbrel.protocol.v1.UploadInfo;
@@ -80,6 +82,9 @@ final class InMemoryNamespace implements ShardCaller {
 
   /** The modification time that commits report, or 0 as below feature level 3. */
   volatile long reportedTimeMs;
+
+  /** What every subscriber is reported to store. */
+  volatile long storedBytes;
 
   volatile Consumer<Object> requestInterceptor = _ -> {};
 
@@ -135,6 +140,10 @@ final class InMemoryNamespace implements ShardCaller {
               .setEpoch(1)
               .setRequestCount(lastVersion)
               .setWriteTicket(WriteTicket.newBuilder().setSequence(++ticketCount))
+              .build();
+      case StoredBytesRequest request ->
+          StoredBytes.newBuilder()
+              .putBytesBySubscriberId(request.getSubscriberId(), storedBytes)
               .build();
       case DeleteFilesRequest request -> deleteFiles(request);
       case PutFilesRequest request ->

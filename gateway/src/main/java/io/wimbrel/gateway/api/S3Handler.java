@@ -2,6 +2,7 @@ package io.wimbrel.gateway.api;
 
 import io.grpc.StatusRuntimeException;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.wimbrel.gateway.accounting.RequestTrace;
 import io.wimbrel.gateway.auth.Authenticator;
 import io.wimbrel.gateway.auth.SubscriberDirectory;
 import io.wimbrel.gateway.http.ClientConnection;
@@ -83,15 +84,19 @@ public final class S3Handler extends Handler.Abstract {
     var connection = new ClientConnection(httpRequest, httpResponse, limits.stallTimeout());
     var response = new S3Response(httpResponse, connection);
     response.setHeader("x-amz-request-id", requestId);
+    var trace = RequestTrace.startTrace(httpRequest, requestId);
     String operationName = "unknown";
     GatewayException failure = null;
     try {
       slots.acquireGatewaySlot();
       S3Request request = S3Request.parseRequest(httpRequest, domain);
+      trace.setRequest(request);
       Authenticator.Result signed =
           authenticator.authenticateRequest(request, connection.openRequestBody());
+      trace.setCaller(signed.caller());
       Operation operation = Operation.routeRequest(request);
       operationName = operation.name();
+      trace.setOperation(operationName);
       BucketRecord record = authorizer.authorizeRequest(signed.caller(), operation, request);
       var bucket =
           new Bucket(
@@ -106,6 +111,7 @@ public final class S3Handler extends Handler.Abstract {
       }
     } catch (IOException | RuntimeException e) {
       failure = translateFailure(e, requestId);
+      trace.setError(failure.getError());
     } finally {
       slots.releaseGatewaySlot();
     }

@@ -39,6 +39,7 @@ public enum S3Error {
   OPERATION_ABORTED("OperationAborted", 409),
   PAYLOAD_HASH_MISMATCH("XAmzContentSHA256Mismatch", 400),
   PRECONDITION_FAILED("PreconditionFailed", 412),
+  QUOTA_EXCEEDED("QuotaExceeded", 403),
   REQUEST_TIMEOUT("RequestTimeout", 400),
   REQUEST_TIME_TOO_SKEWED("RequestTimeTooSkewed", 403),
   SERVICE_UNAVAILABLE("ServiceUnavailable", 503),

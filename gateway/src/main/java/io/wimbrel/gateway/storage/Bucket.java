@@ -14,6 +14,7 @@ import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.AccessKey;
 import io.wimbrel.protocol.v1.AppendChunksRequest;
 import io.wimbrel.protocol.v1.BeginUploadRequest;
+import io.wimbrel.protocol.v1.BillingServiceGrpc;
 import io.wimbrel.protocol.v1.BucketRecord;
 import io.wimbrel.protocol.v1.CompleteUploadRequest;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
@@ -31,6 +32,7 @@ import io.wimbrel.protocol.v1.PutFilesRequest;
 import io.wimbrel.protocol.v1.PutFilesResponse;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.ShardRequest;
+import io.wimbrel.protocol.v1.StoredBytesRequest;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.protocol.v1.UpdateAttributesRequest;
 import io.wimbrel.protocol.v1.UploadInfo;
@@ -148,6 +150,18 @@ public final class Bucket {
     return epochs.getEpoch(
         getShardId(),
         () -> callShard(NamespaceServiceGrpc.getGetWriteEpochMethod(), createShardRequest()));
+  }
+
+  /** Returns the bytes that count toward the quota of the bucket's subscriber. */
+  long fetchStoredBytes() {
+    int subscriberId = caller.subscriber().getSubscriberId();
+    return callShard(
+            BillingServiceGrpc.getGetStoredBytesMethod(),
+            StoredBytesRequest.newBuilder()
+                .setShardId(getShardId())
+                .setSubscriberId(subscriberId)
+                .build())
+        .getBytesBySubscriberIdOrDefault(subscriberId, 0);
   }
 
   private ShardRequest createShardRequest() {

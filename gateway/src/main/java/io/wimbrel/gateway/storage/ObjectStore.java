@@ -42,6 +42,7 @@ public final class ObjectStore {
   private final MemoryBudget spoolSpace;
   private final EpochHolds epochHolds;
   private final ChunkUploads uploads;
+  private final QuotaReservations quotas = new QuotaReservations();
   private final ReadPipeline.Context readContext;
   private final int chunkBytes;
 
@@ -188,7 +189,7 @@ public final class ObjectStore {
   }
 
   private StoredPayload storePayload(
-      Requester requester, Payload payload, WriteTarget target, MemoryBudget budget)
+      Requester requester, Payload payload, WriteTarget destination, MemoryBudget budget)
       throws IOException {
     long length = payload.getLength();
     if (length > MAX_PAYLOAD_BYTES) {
@@ -196,6 +197,7 @@ public final class ObjectStore {
           "one request may store at most %d bytes, but had %d; use a multipart upload"
               .formatted(MAX_PAYLOAD_BYTES, length));
     }
+    WriteTarget target = quotas.reserveBytes(requester.bucket(), length, destination);
     try (var pipeline =
         new WritePipeline(uploads, budget, requester, payload, target::appendChunks)) {
       WritePipeline.Result result = pipeline.storePayload();

@@ -4,6 +4,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.wimbrel.metadata.shard.v1.BillingState;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.billing.UsageReporter;
 import io.wimbrel.protocol.billing.UsageSums;
 import io.wimbrel.protocol.v1.DailyUsage;
 import io.wimbrel.protocol.v1.UsageKind;
@@ -61,7 +62,7 @@ record BillingTable(ApplyContext context) {
   UsageInterval accrueUsage() {
     BillingState.Builder state = readState().toBuilder();
     List<Integer> days = new ArrayList<>(state.getRetainedDaysList());
-    int today = UsageInterval.toEpochDay(context.proposedAtMs);
+    int today = UsageReporter.toEpochDay(context.proposedAtMs);
     if (!days.contains(today)) {
       days.add(today);
       if (days.size() > RETAINED_DAYS) {

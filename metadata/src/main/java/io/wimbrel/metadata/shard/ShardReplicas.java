@@ -31,10 +31,12 @@ public final class ShardReplicas implements AutoCloseable {
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   private final ClusterViewSource cluster;
   private final ResourceStack resources = new ResourceStack();
+  private final HostMeters meters;
 
   public ShardReplicas(NodeContext context, ClusterView view) {
     this.context = context;
     cluster = new ClusterViewSource(view, context.metadata());
+    meters = resources.addResource(new HostMeters(context, view));
     startTasks(view);
   }
 
@@ -42,11 +44,13 @@ public final class ShardReplicas implements AutoCloseable {
   public Shard addShard(ShardStateMachine stateMachine, ReplicatedLog<ShardResult> log) {
     var replica = new ShardReplica(stateMachine, log, cluster, InstantSource.system());
     replicas.put(replica.getShardId(), replica);
+    meters.addShard(replica);
     return replica;
   }
 
   public void removeShard(Shard shard) {
     recordReadCounts();
+    meters.removeShard(shard.getShardId());
     replicas.remove(shard.getShardId());
   }
 

@@ -1,6 +1,9 @@
 package io.wimbrel.metadata.shard;
 
+import io.wimbrel.protocol.billing.UsageReporter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /** A span of Unix time for which stored bytes are billed. */
@@ -18,8 +21,15 @@ record UsageInterval(long startMs, long endMs) {
         : new UsageInterval(billedUntilMs, Math.max(billedUntilMs, nowMs));
   }
 
-  static int toEpochDay(long timeMs) {
-    return (int) Math.floorDiv(timeMs, DAY_MS);
+  /** Joins each of intervals to its predecessor if it starts at that one's end. */
+  static List<UsageInterval> mergeAdjacent(List<UsageInterval> intervals) {
+    List<UsageInterval> merged = new ArrayList<>();
+    for (UsageInterval interval : intervals) {
+      boolean adjacent = !merged.isEmpty() && merged.getLast().endMs() == interval.startMs();
+      merged.add(
+          adjacent ? new UsageInterval(merged.removeLast().startMs(), interval.endMs()) : interval);
+    }
+    return merged;
   }
 
   long getDurationMs() {
@@ -34,7 +44,7 @@ record UsageInterval(long startMs, long endMs) {
   void forEachDay(BiConsumer<Integer, UsageInterval> visitor) {
     long timeMs = startMs;
     while (timeMs < endMs) {
-      int epochDay = toEpochDay(timeMs);
+      int epochDay = UsageReporter.toEpochDay(timeMs);
       var overlap = new UsageInterval(timeMs, Math.min(endMs, (epochDay + 1) * DAY_MS));
       visitor.accept(epochDay, overlap);
       timeMs = overlap.endMs();

@@ -38,6 +38,9 @@ final class HostCall<T> extends CompletableFuture<T> {
   /** The bytes of a sliced payload that have arrived, at either end. Any thread may read it. */
   volatile int transferredBytes;
 
+  /** The payload length of the response, set before the call completes. */
+  int responseBytes;
+
   /** 0 until the request is sent. */
   long sequence;
 
@@ -106,6 +109,7 @@ final class HostCall<T> extends CompletableFuture<T> {
   }
 
   void completeCall(Frame response, byte[] content) {
+    responseBytes = response.payloadLength();
     Frame.Type status = response.type();
     if (status == Frame.Type.OK
         || status == Frame.Type.DATA

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import io.wimbrel.codec.PieceOpener;
+import io.wimbrel.protocol.billing.UsageReporter;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.Endpoint;
@@ -13,6 +14,7 @@ import io.wimbrel.protocol.link.Link;
 import io.wimbrel.protocol.link.LinkLoad;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TaskTimer;
+import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.piece.InventoryEntry;
@@ -20,6 +22,7 @@ import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.piece.ProbeAnswer;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.UsageKind;
 import io.wimbrel.transfer.host.HostClient.ProbeResult;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class NettyHostClient implements InventoryClient {
   private final List<CallDispatcher> dispatchers = new ArrayList<>();
   private final Link link;
+
+  /** Set before the first call, if at all. */
+  private @Nullable HostTrafficMeter meter;
 
   /** Uses eventLoops, which must be epoll loops and stay open until this client is closed. */
   public NettyHostClient(EventLoopGroup eventLoops, NetworkInterceptors interceptors) {
@@ -48,9 +54,16 @@ public final class NettyHostClient implements InventoryClient {
     return new NettyHostClient(context.transport().getEventLoopGroup(), context.interceptors());
   }
 
-  /** Opens a client that closes its connection to a host when the host's record expires. */
+  /**
+   * Opens a client that closes its connection to a host when the host's record expires. In a
+   * server, it also reports each host's traffic.
+   */
   public static NettyHostClient open(NodeContext context, ClusterView view) {
     NettyHostClient client = open(context);
+    if (context.role() != Role.ADMIN) {
+      client.meter =
+          new HostTrafficMeter(new UsageReporter(context, view, UsageKind.USAGE_KIND_HOST));
+    }
     var expiryVersion = new AtomicLong();
     view.addListener(snapshot -> {
       if (expiryVersion.getAndSet(snapshot.getHostExpiryVersion())
@@ -152,8 +165,7 @@ public final class NettyHostClient implements InventoryClient {
         new HostCall<>(
             getDispatcher(host), host, request, Frame.NO_PAYLOAD, timeout, (_, payload) -> payload);
     call.opener = opener;
-
-    return call.submitCall();
+    return submitCall(call);
   }
 
   @Override
@@ -264,6 +276,9 @@ public final class NettyHostClient implements InventoryClient {
   @Override
   public void close() {
     dispatchers.forEach(CallDispatcher::close);
+    if (meter != null) {
+      meter.reporter().close();
+    }
   }
 
   private CompletableFuture<List<InventoryEntry>> changePieces(
@@ -299,7 +314,14 @@ public final class NettyHostClient implements InventoryClient {
       byte[] payload,
       Duration timeout,
       HostCall.ResponseDecoder<T> decoder) {
-    return new HostCall<>(getDispatcher(host), host, request, payload, timeout, decoder)
-        .submitCall();
+    return submitCall(
+        new HostCall<>(getDispatcher(host), host, request, payload, timeout, decoder));
+  }
+
+  private <T> HostCall<T> submitCall(HostCall<T> call) {
+    if (meter != null && call.isTransfer()) {
+      meter.observeCall(call);
+    }
+    return call.submitCall();
   }
 }
