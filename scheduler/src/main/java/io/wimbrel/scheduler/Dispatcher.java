@@ -32,12 +32,6 @@ final class Dispatcher {
   private static final long SAMPLE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int RATE_SAMPLE_COUNT = 5;
 
-  /** An emergency ends this long after its last grant, so a stuck repair cannot stop all others. */
-  private static final long EMERGENCY_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
-
-  /** Chunks at risk that could fill this fraction of the workers' slots are an emergency. */
-  private static final double EMERGENCY_SLOT_FRACTION = 0.25;
-
   private record RateSample(long timeNanos, long repairedCount) {}
 
   private final SchedulerEnvironment environment;
@@ -51,10 +45,10 @@ final class Dispatcher {
   private final DelayedSequence overdueHostEvent;
   private final ArrayDeque<RateSample> rateSamples = new ArrayDeque<>();
   private final RepairMeter meter;
+  private final Emergency emergency;
   private Settings settings;
   private long latestHostEventSequence;
   private boolean leaseValid = true;
-  private long emergencyEndNanos;
 
   Dispatcher(
       SchedulerEnvironment environment,
@@ -81,7 +75,7 @@ final class Dispatcher {
     overdueHostEvent = new DelayedSequence(hostEventSequence, LAG_ALERT_NANOS);
     rateSamples.add(new RateSample(nowNanos, 0));
     meter = new RepairMeter(shards, environment.config().repairThreshold(), nowNanos);
-    emergencyEndNanos = nowNanos;
+    emergency = new Emergency(nowNanos);
     applySettings();
   }
 
@@ -129,7 +123,7 @@ final class Dispatcher {
             .setWorkerCount(workers.getWorkerCount())
             .setPaused(settings.getRepairPaused());
     if (heap.getQueuedCount() > 0) {
-      builder.setQueuedMinimum(heap.getMinimumHealth());
+      builder.setQueuedMinimum(heap.getLeastHealthy().health());
     }
     builder.setUrgentChunkCount(countUrgentChunks());
     builder.setUrgentBacklog(builder.getUrgentChunkCount() > 2L * workers.getWorkerCount());
@@ -138,9 +132,22 @@ final class Dispatcher {
     if (heap.getQueuedCount() > 0 || budget.getAllowedGrantCount(nowNanos) > 0) {
       workers
           .computeLeaseTimeout(request.getWorkerId(), nowNanos)
-          .ifPresent(timeout -> builder.setLeaseTimeoutMs(timeout.toMillis()));
+          .ifPresent(timeout ->
+              builder
+                  .setLeaseTimeoutMs(timeout.toMillis())
+                  .setEmergencyTail(isEmergencyTail(nowNanos)));
     }
     return builder.build();
+  }
+
+  private boolean isEmergencyTail(long nowNanos) {
+    return findWaitingMinimum() >= environment.config().minUploadPieces()
+        && emergency.isInTail(countUrgentChunks(), nowNanos);
+  }
+
+  private int findWaitingMinimum() {
+    int health = heap.getQueuedCount() > 0 ? heap.getLeastHealthy().health() : Healths.NONE;
+    return shards.stream().mapToInt(TrackedShard::getWaitingMinimum).reduce(health, Math::min);
   }
 
   private long countUrgentChunks() {
@@ -182,31 +189,29 @@ final class Dispatcher {
     int dispatchLimit = computeDispatchLimit(nowNanos);
     int maxUrgentHealth = environment.config().minUploadPieces() - 1;
     long urgentCount = countUrgentChunks();
-    if (heap.hasChunkAtOrBelow(maxUrgentHealth)
-        && workers.getWorkerCount() > 0
-        && urgentCount > EMERGENCY_SLOT_FRACTION * workers.countSlots()) {
-      emergencyEndNanos = nowNanos + EMERGENCY_TIMEOUT_NANOS;
-    } else if (urgentCount == 0) {
-      emergencyEndNanos = nowNanos;
+    if (urgentCount == 0) {
+      emergency.recordSafety(nowNanos);
+    } else if (heap.hasChunkAtOrBelow(maxUrgentHealth) && workers.getWorkerCount() > 0) {
+      emergency.recordQueuedRisk(urgentCount, workers.countSlots(), nowNanos);
     }
-    if (emergencyEndNanos - nowNanos > 0) {
+    if (emergency.isActive(nowNanos)) {
       dispatchLimit = Math.min(dispatchLimit, maxUrgentHealth);
     }
     dispatchLimit = Math.min(dispatchLimit, getPauseLimit());
     BooleanSupplier holdsLease = () -> leaseDeadlineNanos - environment.getTimeNanos() > 0;
+    boolean tail = emergency.isInTail(urgentCount, nowNanos);
     boolean granted = true;
     while (granted && holdsLease.getAsBoolean()) {
-      granted = workers.grantBatch(heap, dispatchLimit, nowNanos, holdsLease);
+      granted = workers.grantBatch(heap, dispatchLimit, tail, nowNanos, holdsLease);
     }
   }
 
   /** Returns what keeps the worst waiting chunk from starting. */
   private RepairBottleneck findDispatchState(long nowNanos) {
-    int health = heap.getQueuedCount() > 0 ? heap.getMinimumHealth() : Healths.NONE;
+    int health = findWaitingMinimum();
     int blockedHealth = Healths.NONE;
     int silentHealth = Healths.NONE;
     for (TrackedShard shard : shards) {
-      health = Math.min(health, shard.getWaitingMinimum());
       blockedHealth = Math.min(blockedHealth, shard.getReport().getBlockedMinimum());
       if (shard.isSilent()) {
         silentHealth = Math.min(silentHealth, shard.getWaitingMinimum());

@@ -5,11 +5,14 @@ import io.wimbrel.protocol.v1.MarkedChunks;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 
 /** Polls the shards: keeps their reports fresh, and the upload heap filled from the worst ones. */
 final class ShardPoller {
+  /** A refill for fewer worst chunks also brings the next health levels. */
+  private static final int MIN_REFILL_SIZE = 64;
+
   private final SchedulerRpcs rpcs;
   private final TermTrace trace;
   private final List<TrackedShard> shards;
@@ -37,17 +40,18 @@ final class ShardPoller {
     }
     // Rotation gives shards with equal minima equal access to free capacity.
     firstShardId = (firstShardId + 1) % shards.size();
-    var candidates = new ArrayList<TrackedShard>();
+    var candidatesByMinimum = new TreeMap<Integer, List<TrackedShard>>();
     for (int i = 0; i < shards.size(); i++) {
       TrackedShard shard = shards.get((firstShardId + i) % shards.size());
       if (shard.getRefillMinimum() <= gatingMinimum) {
-        candidates.add(shard);
+        candidatesByMinimum
+            .computeIfAbsent(shard.getRefillMinimum(), _ -> new ArrayList<>())
+            .add(shard);
       }
     }
-    candidates.sort(Comparator.comparingInt(TrackedShard::getRefillMinimum));
-    long totalWeight = candidates.stream().mapToLong(TrackedShard::getRefillWeight).sum();
-    for (TrackedShard shard : candidates) {
-      if (!shard.isPollPending()) {
+    for (List<TrackedShard> candidates : candidatesByMinimum.values()) {
+      long totalWeight = candidates.stream().mapToLong(TrackedShard::estimateWorstChunkCount).sum();
+      for (TrackedShard shard : candidates) {
         int refillCount = prepareRefill(shard, candidates.size(), totalWeight);
         if (refillCount > 0) {
           sendPoll(shard, refillCount, Math.max(shard.getRefillMinimum(), secondMinimum), nowNanos);
@@ -57,23 +61,33 @@ final class ShardPoller {
   }
 
   /**
-   * Evicts healthier chunks, and returns the size of the shard's refill, or 0. Quotas follow the
-   * backlogs, so that the largest shard does not finish a health level alone.
+   * Evicts healthier chunks, and returns the size of the shard's refill, or 0. A shard's quota of
+   * the heap, and thus its rate of grants, follows its backlog, so that the largest shard does not
+   * finish a health level alone.
    */
   private int prepareRefill(TrackedShard shard, int candidateCount, long totalWeight) {
+    if (shard.isPollPending() || shard.isWithholding()) {
+      return 0;
+    }
+    long worstCount = shard.estimateWorstChunkCount();
     int equalQuota = Math.ceilDiv(UploadHeap.CAPACITY, candidateCount);
     int quota =
         Math.clamp(
-            UploadHeap.CAPACITY * shard.getRefillWeight() / totalWeight,
-            Math.ceilDiv(equalQuota, 2),
+            Math.min(
+                UploadHeap.CAPACITY * worstCount / totalWeight,
+                Math.max(MIN_REFILL_SIZE, worstCount)),
+            Math.min(MIN_REFILL_SIZE, Math.ceilDiv(equalQuota, 2)),
             UploadHeap.CAPACITY);
-    int targetCount = Math.min(quota, shard.getRefillSize());
-    releaseChunks(
-        heap.removeHealthierThan(targetCount - heap.getFreeCapacity(), shard.getRefillMinimum()),
-        true);
+    int health = shard.getRefillMinimum();
+    int targetCount = quota - heap.countShardChunksBelow(shard.getShardId(), health + 1);
+    // A smaller refill is not worth a request.
+    int minCount = Math.ceilDiv(Math.min(quota, equalQuota), 2);
+    if (targetCount < minCount) {
+      return 0;
+    }
+    releaseChunks(heap.removeHealthierThan(targetCount - heap.getFreeCapacity(), health), true);
     int refillCount = Math.min(targetCount, heap.getFreeCapacity());
-    // A smaller refill is not worth a request: the heap is full of chunks that are no healthier.
-    return 2 * refillCount >= Math.min(targetCount, equalQuota) ? refillCount : 0;
+    return refillCount >= minCount ? refillCount : 0;
   }
 
   void sendHeartbeats(long nowNanos, long hostEventSequence) {
@@ -86,7 +100,7 @@ final class ShardPoller {
   }
 
   void discardQueue() {
-    releaseChunks(heap.removeLeastHealthy(UploadHeap.CAPACITY, Healths.NONE), false);
+    releaseChunks(heap.removeHealthierThan(UploadHeap.CAPACITY, TrackedShard.NO_DISPATCH), false);
   }
 
   private void sendPoll(TrackedShard shard, int refillCount, int maxHealth, long nowNanos) {

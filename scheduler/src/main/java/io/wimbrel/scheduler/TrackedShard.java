@@ -31,8 +31,6 @@ final class TrackedShard {
   /** One failure is not enough: a pause of this process also makes a request time out. */
   private static final int SILENT_FAILURE_COUNT = 2;
 
-  private static final int MIN_REFILL_SIZE = 64;
-
   /** The schedulable minimum has been at most health since sinceNanos at the earliest. */
   private record LoweredMinimum(int health, long sinceNanos) {}
 
@@ -58,7 +56,7 @@ final class TrackedShard {
   private long pollSentNanos;
   private long reportRequestedNanos;
   private int failureCount;
-  private int refillSize = MIN_REFILL_SIZE;
+  private boolean withholding;
   private long worstChunkCount;
   private long urgentChunkCount;
   private PieceCounts reportedPieceCounts = PieceCounts.getDefaultInstance();
@@ -91,13 +89,15 @@ final class TrackedShard {
     return session;
   }
 
-  int getRefillSize() {
-    return refillSize;
+  /** Returns whether the shard's read gate left its last refill empty, until the next poll. */
+  boolean isWithholding() {
+    return withholding;
   }
 
-  /** Returns the number of chunks at the shard's reported minimum, and at least 1. */
-  long getRefillWeight() {
-    return Math.max(1, worstChunkCount);
+  /** Returns about how many chunks are at {@link #getRefillMinimum}, and at least 1. */
+  long estimateWorstChunkCount() {
+    boolean onlyReturned = getReturnedMinimum() < report.getSchedulableMinimum();
+    return Math.max(1, onlyReturned ? releasedMarkIds.size() : worstChunkCount);
   }
 
   /** Returns the number of chunks at risk, queued and started ones included. */
@@ -259,17 +259,10 @@ final class TrackedShard {
     }
     reportedPieceCounts = response.getPieceCounts();
     updateGatingMinimum(report.getSchedulableMinimum(), gatesAtOnce ? 0 : sentMinimum);
-    int receivedCount = response.getRefill().getMarkIdsCount();
-    if (receivedCount == 0
-        && request.getRefillCount() > 0
-        && report.getSchedulableMinimum() <= request.getRefillMaxHealth()) {
-      // The shard's read gate withholds its chunks, so the next refill waits for a heartbeat.
-      refillSize = 0;
-    } else if (refillSize == 0 || receivedCount < request.getRefillCount()) {
-      refillSize = Math.max(MIN_REFILL_SIZE, receivedCount);
-    } else {
-      refillSize = Math.clamp(2L * receivedCount, refillSize, UploadHeap.CAPACITY);
-    }
+    withholding =
+        request.getRefillCount() > 0
+            && response.getRefill().getMarkIdsCount() == 0
+            && report.getSchedulableMinimum() <= request.getRefillMaxHealth();
     releasedMarkIds.removeElements(
         0,
         response.getSession().equals(session)

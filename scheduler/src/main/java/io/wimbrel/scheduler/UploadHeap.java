@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +21,13 @@ final class UploadHeap {
 
   private final TreeSet<SelectedChunk> chunks = new TreeSet<>(UploadHeap::compareChunks);
   private final List<Long2ObjectLinkedOpenHashMap<SelectedChunk>> chunksByShard = new ArrayList<>();
-  private final int[] countsByHealth = new int[Healths.NONE + 1];
+  private final int[][] countsByShardAndHealth;
   private final int[] reservedCounts;
   private int totalReservedCount;
   private long arrivalCount;
 
   UploadHeap(int shardCount) {
+    countsByShardAndHealth = new int[shardCount][Healths.NONE + 1];
     reservedCounts = new int[shardCount];
     for (int shardId = 0; shardId < shardCount; shardId++) {
       chunksByShard.add(new Long2ObjectLinkedOpenHashMap<>());
@@ -43,7 +45,14 @@ final class UploadHeap {
   }
 
   int countChunksBelow(int health) {
-    return Arrays.stream(countsByHealth, 0, Math.clamp(health, 0, countsByHealth.length)).sum();
+    return IntStream.range(0, chunksByShard.size())
+        .map(shardId -> countShardChunksBelow(shardId, health))
+        .sum();
+  }
+
+  int countShardChunksBelow(int shardId, int health) {
+    int[] counts = countsByShardAndHealth[shardId];
+    return Arrays.stream(counts, 0, Math.clamp(health, 0, counts.length)).sum();
   }
 
   int getFreeCapacity() {
@@ -82,27 +91,23 @@ final class UploadHeap {
               refill.getChunkIndexes(i),
               refill.getHealths(i));
       chunks.add(chunk);
-      countsByHealth[chunk.health()]++;
+      countsByShardAndHealth[shardId][chunk.health()]++;
       chunksByShard.get(shardId).put(chunk.markId(), chunk);
     }
   }
 
-  /** Returns the least health of a queued chunk. The heap must not be empty. */
-  int getMinimumHealth() {
-    return chunks.first().health();
+  /** The heap must not be empty. */
+  SelectedChunk getLeastHealthy() {
+    return chunks.first();
   }
 
   boolean hasChunkAtOrBelow(int health) {
     return !chunks.isEmpty() && chunks.first().health() <= health;
   }
 
-  /** Removes up to maxCount chunks with health at most maxHealth, least healthy first. */
-  List<SelectedChunk> removeLeastHealthy(int maxCount, int maxHealth) {
-    var removed = new ArrayList<SelectedChunk>();
-    while (removed.size() < maxCount && hasChunkAtOrBelow(maxHealth)) {
-      removed.add(removeFromIndexes(chunks.removeFirst()));
-    }
-    return removed;
+  /** The heap must not be empty. */
+  SelectedChunk removeLeastHealthy() {
+    return removeFromIndexes(chunks.removeFirst());
   }
 
   /** Removes up to maxCount chunks that are healthier than health, healthiest first. */
@@ -136,7 +141,7 @@ final class UploadHeap {
 
   private SelectedChunk removeFromIndexes(SelectedChunk chunk) {
     chunksByShard.get(chunk.shardId()).remove(chunk.markId());
-    countsByHealth[chunk.health()]--;
+    countsByShardAndHealth[chunk.shardId()][chunk.health()]--;
     return chunk;
   }
 }

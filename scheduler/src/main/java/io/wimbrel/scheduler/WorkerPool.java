@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,17 +45,10 @@ final class WorkerPool {
   /** Every running worker with a free slot polls within this time. */
   private static final long POLL_ROUND_NANOS = Duration.ofMillis(60).toNanos();
 
-  /** The longest that a worker is passed over while a chunk on which it failed awaits another. */
-  private static final long REASSIGNMENT_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+  /** The fastest of many estimates is an outlier, so workers are compared with this quantile. */
+  private static final double FAST_QUANTILE = 0.1;
 
-  private record StartedChunk(SelectedChunk chunk, long chargedBytes, long grantedNanos) {}
-
-  /** A chunk that a worker returned, so that another one makes the next attempt. */
-  private record Reassignment(SelectedChunk chunk, long timeNanos) {
-    boolean matchesChunk(SelectedChunk other) {
-      return chunk.shardId() == other.shardId() && chunk.chunkIndex() == other.chunkIndex();
-    }
-  }
+  private record StartedChunk(SelectedChunk chunk, long chargedBytes, WorkerSpeed.Start start) {}
 
   private static final class PolledWorker {
     final Long2ObjectLinkedOpenHashMap<StartedChunk> startedChunks =
@@ -65,9 +59,6 @@ final class WorkerPool {
 
     /** The time of its last grant of chunks at risk, or null. */
     @Nullable Long urgentGrantNanos;
-
-    /** Null once that chunk is granted again, or REASSIGNMENT_TIMEOUT_NANOS has passed. */
-    @Nullable Reassignment lastReassignment;
 
     /** Orders the workers by their last reassignment; 0 without one. */
     long reassignmentNumber;
@@ -82,6 +73,7 @@ final class WorkerPool {
   private final LinkedHashMap<PolledWorker, Consumer<PollGrantsResponse>> responders =
       new LinkedHashMap<>();
 
+  private final Reassignments reassignments = new Reassignments();
   private final TermTrace trace;
   private final List<TrackedShard> shards;
   private final BandwidthBudget budget;
@@ -149,13 +141,14 @@ final class WorkerPool {
   }
 
   /** Grants one batch with health at most maxHealth. Returns false when it cannot. */
-  boolean grantBatch(UploadHeap heap, int maxHealth, long nowNanos, BooleanSupplier holdsLease) {
+  boolean grantBatch(
+      UploadHeap heap, int maxHealth, boolean tail, long nowNanos, BooleanSupplier holdsLease) {
     int allowedCount =
         Math.min(budget.getAllowedGrantCount(nowNanos), MAX_STARTED_CHUNKS - startedCount);
     if (responders.isEmpty() || allowedCount == 0 || !heap.hasChunkAtOrBelow(maxHealth)) {
       return false;
     }
-    PolledWorker worker = chooseWorker(heap.getMinimumHealth(), nowNanos);
+    PolledWorker worker = chooseWorker(heap.getLeastHealthy(), tail, nowNanos);
     if (worker == null) {
       return false;
     }
@@ -175,15 +168,10 @@ final class WorkerPool {
           .setShardId(chunk.shardId())
           .setChunkIndex(chunk.chunkIndex())
           .setHealth(chunk.health());
-      worker.speed.recordGrant(nowNanos);
       worker.startedChunks.put(
-          chunk.arrivalNumber(), new StartedChunk(chunk, budget.chargeGrant(), nowNanos));
-    }
-    for (PolledWorker other : workers.values()) {
-      Reassignment last = other.lastReassignment;
-      if (last != null && chunks.stream().anyMatch(last::matchesChunk)) {
-        other.lastReassignment = null;
-      }
+          chunk.arrivalNumber(),
+          new StartedChunk(chunk, budget.chargeGrant(), worker.speed.recordGrant(nowNanos)));
+      reassignments.removeChunk(chunk);
     }
     startedCount += chunks.size();
     // The process can be paused at any point, so only a check after the decision shows it current.
@@ -200,15 +188,23 @@ final class WorkerPool {
   /**
    * Returns the waiting worker whose last reassignment is oldest, so that a failing chunk reaches
    * every worker in turn. Returns null while the chunk awaits a worker that has no free slot,
-   * because the waiting ones failed on it or are slow.
+   * because the waiting ones failed on it or are slow. In the tail of an emergency, the workers
+   * with the most running repairs count as slow.
    */
-  private @Nullable PolledWorker chooseWorker(int health, long nowNanos) {
-    Predicate<PolledWorker> passedOver = worker -> isPassedOver(worker, health);
-    Optional<Long> fastestNanos = estimateFastestRepairNanos(passedOver.negate(), nowNanos);
+  private @Nullable PolledWorker chooseWorker(SelectedChunk chunk, boolean tail, long nowNanos) {
+    Predicate<PolledWorker> passedOver =
+        worker -> reassignments.isReturnedBy(chunk, worker.request.getWorkerId());
+    Optional<Long> fastNanos = estimateFastRepairNanos(passedOver.negate(), nowNanos);
+    long maxRunningCount =
+        tail
+            ? findQuantile(passedOver.negate(), worker -> worker.request.getRunningCount(), 0.5)
+                .orElse(Long.MAX_VALUE)
+            : Long.MAX_VALUE;
     return responders.keySet().stream()
+        .filter(worker -> worker.request.getRunningCount() <= maxRunningCount)
         .filter(worker ->
-            fastestNanos.isEmpty()
-                || !(passedOver.test(worker) || worker.speed.isSlow(fastestNanos.get(), nowNanos)))
+            fastNanos.isEmpty()
+                || !(passedOver.test(worker) || worker.speed.isSlow(fastNanos.get(), nowNanos)))
         .min(
             Comparator.comparing(passedOver::test)
                 .thenComparingLong(worker -> worker.reassignmentNumber))
@@ -217,22 +213,27 @@ final class WorkerPool {
 
   /** Returns the lease_timeout_ms for workerId, or nothing if no other worker could take over. */
   Optional<Duration> computeLeaseTimeout(long workerId, long nowNanos) {
-    return estimateFastestRepairNanos(worker -> worker.request.getWorkerId() != workerId, nowNanos)
+    return estimateFastRepairNanos(worker -> worker.request.getWorkerId() != workerId, nowNanos)
         .map(WorkerSpeed::computeLeaseTimeout);
   }
 
-  /** Returns the least repair duration among the workers that match filter and are not failing. */
-  private Optional<Long> estimateFastestRepairNanos(Predicate<PolledWorker> filter, long nowNanos) {
-    return workers.values().stream()
-        .filter(worker -> !worker.request.getFailing() && filter.test(worker))
-        .map(worker -> worker.speed.estimateRepairNanos(nowNanos))
-        .min(Comparator.naturalOrder());
+  private Optional<Long> estimateFastRepairNanos(Predicate<PolledWorker> filter, long nowNanos) {
+    return findQuantile(
+        filter, worker -> worker.speed.estimateRepairNanos(nowNanos), FAST_QUANTILE);
   }
 
-  /** Returns whether the next chunk, which has this health, may be the one that worker returned. */
-  private static boolean isPassedOver(PolledWorker worker, int health) {
-    Reassignment last = worker.lastReassignment;
-    return last != null && health >= last.chunk().health();
+  /** Returns a quantile of metric among the workers that match filter and are not failing. */
+  private Optional<Long> findQuantile(
+      Predicate<PolledWorker> filter, ToLongFunction<PolledWorker> metric, double quantile) {
+    long[] values =
+        workers.values().stream()
+            .filter(worker -> !worker.request.getFailing() && filter.test(worker))
+            .mapToLong(metric)
+            .sorted()
+            .toArray();
+    return values.length == 0
+        ? Optional.empty()
+        : Optional.of(values[(int) (quantile * values.length)]);
   }
 
   /**
@@ -256,16 +257,22 @@ final class WorkerPool {
     return share;
   }
 
-  /** Removes the least healthy chunks for which request has slots, at most maxCount. */
-  private static List<SelectedChunk> removeChunks(
+  /**
+   * Removes the least healthy chunks for which request has slots, at most maxCount. A chunk that
+   * this worker returned ends the batch, unless {@link #chooseWorker} found no other worker for it.
+   */
+  private List<SelectedChunk> removeChunks(
       UploadHeap heap, PollGrantsRequest request, int maxCount, int maxHealth) {
-    var chunks =
-        new ArrayList<>(
-            heap.removeLeastHealthy(
-                Math.min(maxCount, request.getFreeSlots()),
-                Math.min(maxHealth, request.getSafeHealth() - 1)));
-    int unreservedCount = Math.min(maxCount, request.getFreeSlots() - request.getReservedSlots());
-    chunks.addAll(heap.removeLeastHealthy(unreservedCount - chunks.size(), maxHealth));
+    var chunks = new ArrayList<SelectedChunk>();
+    while (chunks.size() < maxCount && heap.hasChunkAtOrBelow(maxHealth)) {
+      SelectedChunk chunk = heap.getLeastHealthy();
+      int reservedCount = chunk.health() < request.getSafeHealth() ? 0 : request.getReservedSlots();
+      if (chunks.size() >= request.getFreeSlots() - reservedCount
+          || (!chunks.isEmpty() && reassignments.isReturnedBy(chunk, request.getWorkerId()))) {
+        break;
+      }
+      chunks.add(heap.removeLeastHealthy());
+    }
     return chunks;
   }
 
@@ -275,16 +282,13 @@ final class WorkerPool {
       return;
     }
     nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
+    reassignments.removeExpired(nowNanos);
     for (var iterator = workers.values().iterator(); iterator.hasNext(); ) {
       PolledWorker worker = iterator.next();
       long elapsedNanos = nowNanos - worker.polledNanos;
       if (TimeUnit.NANOSECONDS.toMillis(elapsedNanos)
           >= Math.min(MAX_WAIT_MS, worker.request.getMaxWaitMs())) {
         sendResponse(worker, emptyResponse);
-      }
-      if (worker.lastReassignment != null
-          && nowNanos - worker.lastReassignment.timeNanos() >= REASSIGNMENT_TIMEOUT_NANOS) {
-        worker.lastReassignment = null;
       }
       if (elapsedNanos >= WORKER_TIMEOUT_NANOS) {
         revokeGrants(
@@ -382,15 +386,15 @@ final class WorkerPool {
           started.chunk(), result.hasHealth() ? result.getHealth() : shard.getOverallMinimum());
       budget.settleGrant(started.chargedBytes(), result.getTransferredBytes());
       startedCount--;
-      worker.speed.recordGrantEnd(started.grantedNanos());
+      worker.speed.recordGrantEnd(started.start());
       if (isCommitted(result)) {
         repairedCount++;
-        worker.speed.recordRepair(nowNanos - started.grantedNanos());
+        worker.speed.recordRepair(started.start(), nowNanos);
       } else if (result.getOutcome() == GrantOutcome.GRANT_OUTCOME_EXPIRED) {
-        worker.speed.recordTimeout(nowNanos - started.grantedNanos(), nowNanos);
+        worker.speed.recordTimeout(started.start(), nowNanos);
       }
       if (result.getReassign()) {
-        worker.lastReassignment = new Reassignment(started.chunk(), nowNanos);
+        reassignments.addChunk(started.chunk(), worker.request.getWorkerId(), nowNanos);
         worker.reassignmentNumber = ++reassignmentCount;
       }
       endedResults.add(result);

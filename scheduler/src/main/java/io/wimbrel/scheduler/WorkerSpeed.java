@@ -19,6 +19,12 @@ final class WorkerSpeed {
 
   private static final double SAMPLE_WEIGHT = 0.25;
 
+  /** The time of a grant, and the worker's commitBalance then. */
+  record Start(long timeNanos, long commitBalance) {}
+
+  /** The grants that ended with a commit, minus those that expired. */
+  private long commitBalance;
+
   private double meanRepairNanos;
   private long busySinceRepairNanos;
   private long lastBusyNanos;
@@ -29,9 +35,9 @@ final class WorkerSpeed {
 
   private @Nullable Long lastTimeoutNanos;
 
-  /** Returns the lease timeout of a worker if another needs fastestNanos per repair. */
-  static Duration computeLeaseTimeout(long fastestNanos) {
-    return Duration.ofNanos(TIMEOUT_FACTOR * fastestNanos);
+  /** Returns the lease timeout of a worker if another needs fastNanos per repair. */
+  static Duration computeLeaseTimeout(long fastNanos) {
+    return Duration.ofNanos(TIMEOUT_FACTOR * fastNanos);
   }
 
   /** Records that the worker ran repairs for durationNanos. Call it before recording their ends. */
@@ -44,26 +50,34 @@ final class WorkerSpeed {
     lastBusyNanos = nowNanos;
   }
 
-  void recordGrant(long grantedNanos) {
+  Start recordGrant(long nowNanos) {
     runningCount++;
-    grantedNanosSum += grantedNanos;
+    grantedNanosSum += nowNanos;
+    return new Start(nowNanos, commitBalance);
   }
 
-  void recordGrantEnd(long grantedNanos) {
+  void recordGrantEnd(Start start) {
     runningCount--;
-    grantedNanosSum -= grantedNanos;
+    grantedNanosSum -= start.timeNanos();
   }
 
-  void recordRepair(long durationNanos) {
+  void recordRepair(Start start, long nowNanos) {
+    commitBalance++;
     meanRepairNanos =
-        MovingAverage.addSample(meanRepairNanos, (double) durationNanos, SAMPLE_WEIGHT);
+        MovingAverage.addSample(
+            meanRepairNanos, (double) (nowNanos - start.timeNanos()), SAMPLE_WEIGHT);
     busySinceRepairNanos = 0;
   }
 
-  /** Records a grant whose lease expired after durationNanos. */
-  void recordTimeout(long durationNanos, long nowNanos) {
-    meanRepairNanos = Math.max(meanRepairNanos, (double) durationNanos);
-    lastTimeoutNanos = nowNanos;
+  /**
+   * Records a grant whose lease expired. It counts against the worker only if most of the grants
+   * that ended since start expired; otherwise the chunk's hosts were slow.
+   */
+  void recordTimeout(Start start, long nowNanos) {
+    if (--commitBalance < start.commitBalance()) {
+      meanRepairNanos = Math.max(meanRepairNanos, (double) (nowNanos - start.timeNanos()));
+      lastTimeoutNanos = nowNanos;
+    }
   }
 
   /**
@@ -77,11 +91,11 @@ final class WorkerSpeed {
         : Math.max(meanAgeNanos, Math.max((long) meanRepairNanos, busySinceRepairNanos));
   }
 
-  /** Returns whether grants should wait for a worker that needs fastestNanos per repair. */
-  boolean isSlow(long fastestNanos, long nowNanos) {
+  /** Returns whether grants should wait for a worker that needs fastNanos per repair. */
+  boolean isSlow(long fastNanos, long nowNanos) {
     return lastTimeoutNanos != null
         && nowNanos - lastTimeoutNanos < EXPIRY_NANOS
-        && estimateRepairNanos(nowNanos) > SLOW_FACTOR * fastestNanos;
+        && estimateRepairNanos(nowNanos) > SLOW_FACTOR * fastNanos;
   }
 
   /** An estimate outlasts the running repairs of equally slow workers. */

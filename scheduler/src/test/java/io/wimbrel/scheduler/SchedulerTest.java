@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.ChunkIndexes;
 import io.wimbrel.protocol.v1.ChunkState;
+import io.wimbrel.protocol.v1.ChunksDequeuedEvent;
 import io.wimbrel.protocol.v1.ChunksGrantedEvent;
 import io.wimbrel.protocol.v1.Grant;
 import io.wimbrel.protocol.v1.GrantOutcome;
@@ -18,6 +19,7 @@ import io.wimbrel.protocol.v1.ShardIds;
 import io.wimbrel.protocol.v1.TimedPause;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,6 +72,45 @@ class SchedulerTest {
         .hasSize(1000)
         .filteredOn(grant -> grant.getShardId() == 0)
         .hasSize(750);
+  }
+
+  @Test
+  void grantsFollowBacklogsWhileTheQueueIsFull() {
+    first.addChunks(18_000, 20);
+    second.addChunks(6000, 20);
+    fixture.advanceTime(500);
+    var grants = new ArrayList<Grant>();
+    for (int round = 0; round < 40; round++) {
+      grants.addAll(fixture.pollGrants(250));
+      fixture.advanceTime(10);
+    }
+
+    assertThat(grants).hasSize(10_000);
+    assertThat(grants.stream().filter(grant -> grant.getShardId() == 0).count())
+        .isBetween(7000L, 8000L);
+  }
+
+  @Test
+  void oneLessHealthyChunkEvictsFewOthers() {
+    first.addChunks(3000, 20);
+    second.addChunks(9000, 20);
+    for (int round = 0; round < 6; round++) {
+      fixture.advanceTime(30);
+      fixture.pollGrants(1000);
+    }
+    fixture.advanceTime(30);
+    var evictedCount = new AtomicInteger();
+    fixture.eventListener =
+        event -> {
+          if (event instanceof ChunksDequeuedEvent dequeued) {
+            evictedCount.addAndGet(dequeued.getChunkIndexesCount());
+          }
+        };
+    second.addChunks(1, 19);
+    fixture.advanceTime(1500);
+
+    assertThat(fixture.pollGrants(1)).extracting(Grant::getHealth).containsExactly(19);
+    assertThat(evictedCount).hasValueLessThanOrEqualTo(64);
   }
 
   @Test

@@ -18,7 +18,8 @@ class UploadHeapTest {
     heap.addRefill(0, ShardSession.getDefaultInstance(), refill.build());
     assertThat(heap.countChunksBelow(20)).isEqualTo(10);
 
-    heap.removeLeastHealthy(2, 30);
+    heap.removeLeastHealthy();
+    heap.removeLeastHealthy();
     heap.removeHealthierThan(20, 18);
     heap.removeChunk(0, 15);
     heap.removeChunk(0, 15);

@@ -42,6 +42,9 @@ final class RepairExecutor {
    */
   private static final long MIN_LEASE_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** For the first attempt of the last chunks at risk of an emergency. */
+  private static final long TAIL_LEASE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(250).toNanos();
   private static final int MAX_BACKOFF_DOUBLINGS = 3;
   private static final long HELD_LEASE_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
@@ -268,11 +271,17 @@ final class RepairExecutor {
 
   private boolean isLeaseExpired(ActiveRepair repair, long nowNanos) {
     long elapsedNanos = nowNanos - repair.progressNanos;
-    if (!repair.leased || lastPoll.getPaused() || elapsedNanos < MIN_LEASE_TIMEOUT_NANOS) {
+    if (!repair.leased || lastPoll.getPaused()) {
       return false;
     }
 
     int expiryCount = repair.getRequest().admission().getExpiryCount();
+    if (lastPoll.getEmergencyTail()
+        && repair.urgent
+        && expiryCount == 0
+        && elapsedNanos >= TAIL_LEASE_TIMEOUT_NANOS) {
+      return true;
+    }
     double minNanos = Math.scalb((double) MIN_LEASE_TIMEOUT_NANOS, expiryCount);
     // Less healthy chunks go first on every link, so this transfer may not progress while they
     // last.
@@ -289,7 +298,7 @@ final class RepairExecutor {
     changeState(repair, RepairState.EXPIRED);
     // The transfer continues, so the bandwidth limit counts it as a full repair.
     ClusterConfig config = environment.config();
-    GrantResult result =
+    GrantResult.Builder result =
         repair
             .result
             .setOutcome(GrantOutcome.GRANT_OUTCOME_EXPIRED)
@@ -297,14 +306,18 @@ final class RepairExecutor {
             .setTransferredBytes(
                 (long) config.totalPieces()
                     * repair.getRequest().record().getLength()
-                    / config.dataPieces())
-            .build();
+                    / config.dataPieces());
     sendReport(
         repair,
         AttemptReport.newBuilder()
             .setCommit(repair.getRequest().createCommit())
             .setLeaseExpired(true),
-        _ -> resultHandler.accept(result));
+        answer -> {
+          if (answer != null) {
+            result.setHealth(answer.health());
+          }
+          resultHandler.accept(result.build());
+        });
   }
 
   private void handleTransferResult(ActiveRepair repair, @Nullable RepairResult result) {

@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       ClientBenchCommand.class,
       CodecBenchCommand.class,
       DiskBenchCommand.class,
+      DispatchBenchCommand.class,
       FailoverBenchCommand.class,
       HealthBenchCommand.class,
       LinksBenchCommand.class,

@@ -100,6 +100,13 @@ final class HealthModel {
     return degradedChunksByHealth.stream().mapToInt(Set::size).sum();
   }
 
+  int countChunksAtRisk() {
+    return degradedChunksByHealth.stream()
+        .limit(config.minUploadPieces())
+        .mapToInt(Set::size)
+        .sum();
+  }
+
   long countLostChunks() {
     return chunks.values().stream()
         .filter(chunk -> countLivePieces(chunk) < config.dataPieces())

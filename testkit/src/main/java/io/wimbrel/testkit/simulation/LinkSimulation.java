@@ -201,14 +201,14 @@ public final class LinkSimulation implements EvidenceReporter {
     time.scheduleAction(DETECTION.toNanos(), () -> sampleUplinks(computeSendingNanos()));
     time.advanceTime(DETECTION.plus(STEP));
     Duration elapsed = DETECTION.plus(STEP);
-    int initialCount = countChunksAtRisk();
+    int initialCount = cluster.model.countChunksAtRisk();
     double chunkSeconds = initialCount * elapsed.toMillis() / 1e3;
-    for (; countChunksAtRisk() > 0; elapsed = elapsed.plus(STEP)) {
+    for (; cluster.model.countChunksAtRisk() > 0; elapsed = elapsed.plus(STEP)) {
       if (elapsed.compareTo(MAX_DURATION) > 0) {
         throw new IllegalStateException(
-            countChunksAtRisk() + " chunks are at risk after " + elapsed);
+            cluster.model.countChunksAtRisk() + " chunks are at risk after " + elapsed);
       }
-      chunkSeconds += countChunksAtRisk() * STEP.toMillis() / 1e3;
+      chunkSeconds += cluster.model.countChunksAtRisk() * STEP.toMillis() / 1e3;
       time.advanceTime(STEP);
     }
     reading = false;
@@ -238,7 +238,7 @@ public final class LinkSimulation implements EvidenceReporter {
     var chunksAtRisk = new ArrayList<Integer>();
     for (int elapsedS = 10; elapsedS <= durationS; elapsedS += 10) {
       time.advanceTime(Duration.ofSeconds(10));
-      chunksAtRisk.add(countChunksAtRisk());
+      chunksAtRisk.add(cluster.model.countChunksAtRisk());
     }
     return new ChurnResult(
         cluster.model.countLostChunks(), cluster.model.getMinimumHealth(), chunksAtRisk);
@@ -294,12 +294,6 @@ public final class LinkSimulation implements EvidenceReporter {
       spareMbit = Math.min(spareMbit, options.workers() * options.workerMbit());
     }
     return DETECTION.toSeconds() + chunkCount * chunkMbit / spareMbit;
-  }
-
-  private int countChunksAtRisk() {
-    return IntStream.range(0, cluster.config.minUploadPieces())
-        .map(health -> cluster.model.getDegradedChunks(health).size())
-        .sum();
   }
 
   private void takeHostsDown(int hostCount) {

@@ -184,7 +184,7 @@ final class SimulatedCluster implements AutoCloseable {
                     == 0);
   }
 
-  private List<SchedulerStatus> listLeaderStatuses() {
+  List<SchedulerStatus> listLeaderStatuses() {
     return schedulers.stream()
         .map(process -> process.getScheduler().getStatus())
         .filter(status -> status.getTerm() != 0)
