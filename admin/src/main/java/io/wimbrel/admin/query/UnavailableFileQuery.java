@@ -5,6 +5,7 @@ import static io.wimbrel.protocol.config.Ranges.checkRange;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.SubscriberRecords;
+import io.wimbrel.protocol.cluster.VersionIds;
 import io.wimbrel.protocol.v1.BucketRecord;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.Subscriber;
@@ -53,7 +54,8 @@ public final class UnavailableFileQuery {
       if (files.size() == limit) {
         request
             .setSubscriberId(files.getLast().getSubscriberId())
-            .setAfterKey(files.getLast().getKey());
+            .setAfterKey(files.getLast().getKey())
+            .setAfterVersion(files.getLast().getVersion());
         byte[] position = request.clearMaxFiles().build().toByteArray();
         return createPage(
             access,
@@ -129,7 +131,12 @@ public final class UnavailableFileQuery {
     var names = BucketNames.resolveNames(snapshot, file.getSubscriberId());
     return new Row(
         names.subscriber(),
-        names.bucket() + "/" + file.getKey(),
+        names.bucket()
+            + "/"
+            + file.getKey()
+            + (file.getNoncurrentVersionId().isEmpty()
+                ? ""
+                : VersionIds.PATH_SEPARATOR + file.getNoncurrentVersionId()),
         file.getSize(),
         file.getHealth(),
         file.getUndecodable());

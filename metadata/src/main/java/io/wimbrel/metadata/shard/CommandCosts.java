@@ -3,6 +3,7 @@ package io.wimbrel.metadata.shard;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
+import io.wimbrel.metadata.shard.v1.ExpiredVersion;
 import io.wimbrel.metadata.shard.v1.ShardCommandOrBuilder;
 import io.wimbrel.protocol.v1.RequestHeader;
 import java.util.List;
@@ -45,6 +46,8 @@ final class CommandCosts {
           case COMPLETE_UPLOAD -> command.getCompleteUpload().getUpload().getHeader();
           case ABORT_UPLOAD -> command.getAbortUpload().getHeader();
           case EXPIRE_UPLOAD -> command.getExpireUpload().getUpload().getHeader();
+          case UPDATE_BUCKET_SETTINGS -> command.getUpdateBucketSettings().getHeader();
+          case UPDATE_OBJECT_LOCK -> command.getUpdateObjectLock().getHeader();
           default -> RequestHeader.getDefaultInstance();
         };
     return header.getSubscriberId();
@@ -58,11 +61,13 @@ final class CommandCosts {
       case BEGIN_UPLOAD -> List.of(command.getBeginUpload().getUpload().getInfo().getKey());
       case ABORT_UPLOAD -> List.of(command.getAbortUpload().getKey());
       case EXPIRE_UPLOAD -> List.of(command.getExpireUpload().getUpload().getKey());
+      case EXPIRE_VERSIONS ->
+          Lists.transform(command.getExpireVersions().getVersionsList(), ExpiredVersion::getKey);
       default -> List.of();
     };
   }
 
-  private static long estimateKeyBytes(String key) {
+  static long estimateKeyBytes(String key) {
     return (long) CharMatcher.is('/').countIn(key)
         * (Utf8.encodedLength(key) + DIRECTORY_OVERHEAD_BYTES);
   }

@@ -15,6 +15,8 @@ final class CommandDispatcher {
   private final RequestTable requests;
   private final ChunkDeletion deletion;
   private final FileCommands files;
+  private final DeleteCommands deletes;
+  private final SettingsCommands settings;
   private final UploadCommands uploads;
   private final PieceCommands pieces;
   private final OwnerTable owners;
@@ -26,7 +28,10 @@ final class CommandDispatcher {
     requests = new RequestTable(context, RequestTable.CAPACITY);
     deletion = new ChunkDeletion(context, directories, chunks);
     var writeOrder = new WriteOrderTable(context, WriteOrderTable.CAPACITY);
-    files = new FileCommands(context, directories, chunks, deletion, writeOrder);
+    var versions = new VersionTable(context, directories, deletion);
+    files = new FileCommands(context, directories, chunks, versions, writeOrder);
+    deletes = new DeleteCommands(context, versions, writeOrder);
+    settings = new SettingsCommands(context, versions, files);
     uploads = new UploadCommands(context, directories, chunks, deletion, files, writeOrder);
     pieces = new PieceCommands(context, chunks);
     owners = new OwnerTable(context);
@@ -41,6 +46,7 @@ final class CommandDispatcher {
         command.getMaxRemovedChunks() == 0 ? Integer.MAX_VALUE : command.getMaxRemovedChunks();
     long timeMs = command.getProposedAtMs();
     context.proposedAtMs = timeMs;
+    new ShardClock(context).applyReading(command.getClockReading());
     owners.initializeRows();
     return switch (command.getOperationCase()) {
       case PUT_FILES ->
@@ -49,7 +55,19 @@ final class CommandDispatcher {
       case DELETE_FILES ->
           requests.applyOnce(
               command.getDeleteFiles().getHeader(),
-              result -> result.setRemainingKeyCount(files.deleteFiles(command.getDeleteFiles())));
+              result -> deletes.deleteFiles(command.getDeleteFiles(), result));
+      case UPDATE_BUCKET_SETTINGS ->
+          requests.applyOnce(
+              command.getUpdateBucketSettings().getHeader(),
+              _ ->
+                  settings.updateSettings(
+                      command.getUpdateBucketSettings(), command.getClockReading()));
+      case UPDATE_OBJECT_LOCK ->
+          requests.applyOnce(
+              command.getUpdateObjectLock().getHeader(),
+              _ -> settings.updateObjectLock(command.getUpdateObjectLock()));
+      case EXPIRE_VERSIONS -> runCommand(() -> deletes.expireVersions(command.getExpireVersions()));
+      case ADVANCE_CLOCK -> new CommandResult.Completed();
       case UPDATE_ATTRIBUTES ->
           requests.applyOnce(
               command.getUpdateAttributes().getHeader(),
@@ -83,30 +101,18 @@ final class CommandDispatcher {
                           .allMatch(RepairCommit::getAdoption)
                       ? ReadPurpose.RECONCILIATION
                       : repairPurpose));
-      case REPORT_PIECES -> {
-        pieces.reportPieces(command.getReportPieces().getReportsList());
-        yield new CommandResult.Completed();
-      }
-      case UPDATE_HOST_STATUSES -> {
-        pieces.updateHostStatuses(command.getUpdateHostStatuses());
-        yield new CommandResult.Completed();
-      }
+      case REPORT_PIECES ->
+          runCommand(() -> pieces.reportPieces(command.getReportPieces().getReportsList()));
+      case UPDATE_HOST_STATUSES ->
+          runCommand(() -> pieces.updateHostStatuses(command.getUpdateHostStatuses()));
       case CLOSE_SUBSCRIBER ->
           requests.applyOnce(
               command.getCloseSubscriber(),
               _ -> uploads.closeSubscriber(command.getCloseSubscriber().getSubscriberId()));
-      case PURGE_CHUNKS -> {
-        deletion.purgeChunks();
-        yield new CommandResult.Completed();
-      }
-      case COUNT_FILES -> {
-        new UsageTable(context).countFiles();
-        yield new CommandResult.Completed();
-      }
-      case REPORT_USAGE -> {
-        new BillingTable(context).applyReport(command.getReportUsage());
-        yield new CommandResult.Completed();
-      }
+      case PURGE_CHUNKS -> runCommand(() -> deletion.purgeChunks());
+      case COUNT_FILES -> runCommand(() -> new UsageTable(context).countFiles());
+      case REPORT_USAGE ->
+          runCommand(() -> new BillingTable(context).applyReport(command.getReportUsage()));
       case ACCRUE_USAGE -> new CommandResult.Accrual(new BillingTable(context).accrueUsage());
       case UPDATE_EPOCHS -> updateEpochs(command.getUpdateEpochs(), logIndex);
       case OPERATION_NOT_SET ->
@@ -125,6 +131,11 @@ final class CommandDispatcher {
   private void appendChunks(AppendChunksRequest request, long timeMs) {
     owners.admitChunks(request.getUpload().getHeader(), request.getChunksList().stream());
     uploads.appendChunks(request, timeMs);
+  }
+
+  private static CommandResult runCommand(Runnable command) {
+    command.run();
+    return new CommandResult.Completed();
   }
 
   private CommandResult updateEpochs(UpdateEpochs command, long logIndex) {

@@ -1,24 +1,22 @@
 package io.wimbrel.metadata.shard;
 
 import com.google.protobuf.Parser;
+import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.shard.v1.UploadRow;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.v1.EntryHealth;
 import io.wimbrel.protocol.v1.PathHealth;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.function.ToIntFunction;
+import java.util.function.BiConsumer;
 
 /**
- * Computes the health of a directory below the depth of the health tree, from its files and open
- * uploads. It holds the shard's lock for one batch at a time.
+ * Computes the health of a directory below the depth of the health tree, from its files, versions
+ * and open uploads. It holds the shard's lock for one batch at a time.
  */
 final class DeepDirectoryScan {
-  private static final int BATCH_ROW_COUNT = 256;
 
   private final ShardStateMachine stateMachine;
   private final ShardRows rows;
@@ -40,16 +38,26 @@ final class DeepDirectoryScan {
   }
 
   PathHealth describeDirectory() {
-    scanTable(
-        ShardKeys.encodePathKey(ShardKeys.FILES, subscriberId, path),
-        FileRow.parser(),
-        file -> file.getInfo().getKey(),
-        FileRow::getFileIndex);
+    for (byte[] prefix :
+        List.of(
+            ShardKeys.encodePathKey(ShardKeys.FILES, subscriberId, path),
+            ShardKeys.encodeEscapedPathKey(ShardKeys.VERSIONS, subscriberId, path))) {
+      scanTable(
+          prefix,
+          FileRow.parser(),
+          (health, file) -> {
+            if (!file.getInfo().getDeleteMarker()) {
+              addFile(VersionRows.formatPath(file), health.getFileHealth(file.getFileIndex()));
+            }
+          });
+    }
     scanTable(
         ShardKeys.encodeUploadPrefix(subscriberId, path),
         UploadRow.parser(),
-        upload -> upload.getUpload().getInfo().getKey(),
-        UploadRow::getFileIndex);
+        (health, upload) ->
+            addFile(
+                upload.getUpload().getInfo().getKey(),
+                health.getFileHealth(upload.getFileIndex())));
     List<EntryHealth> children =
         sortChildren().stream()
             .map(child -> describeEntry(child.getKey(), child.getValue()))
@@ -63,29 +71,16 @@ final class DeepDirectoryScan {
         .build();
   }
 
-  private <T> void scanTable(
-      byte[] prefix, Parser<T> parser, Function<T, String> key, ToIntFunction<T> fileIndex) {
-    List<byte[]> rowKeys = new ArrayList<>();
-    do {
-      ShardScans.checkNotCancelled();
-      byte[] startKey = rowKeys.isEmpty() ? prefix : ShardKeys.getSuccessor(rowKeys.getLast());
-      rowKeys.clear();
-      stateMachine.callLocked(health -> {
-        rows.scanRows(
+  private <T> void scanTable(byte[] prefix, Parser<T> parser, BiConsumer<ShardHealth, T> visitor) {
+    new BatchedScan(stateMachine, rows)
+        .scanTable(
             prefix,
-            startKey,
             parser,
-            (rowKey, row) -> {
-              addFile(key.apply(row), health.getFileHealth(fileIndex.applyAsInt(row)));
-              rowKeys.add(rowKey);
-              return rowKeys.size() < BATCH_ROW_COUNT;
-            });
-        return true;
-      });
-      sortChildren().stream()
-          .skip(Math.max(1, maxEntries))
-          .forEach(child -> healthByChild.remove(child.getKey()));
-    } while (rowKeys.size() == BATCH_ROW_COUNT);
+            visitor,
+            () ->
+                sortChildren().stream()
+                    .skip(Math.max(1, maxEntries))
+                    .forEach(child -> healthByChild.remove(child.getKey())));
   }
 
   private void addFile(String key, int health) {

@@ -1,32 +1,29 @@
 package io.wimbrel.metadata.shard;
 
-import io.wimbrel.metadata.shard.v1.Extent;
 import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.shard.v1.WriteResult;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.v1.BucketSettings;
 import io.wimbrel.protocol.v1.ChunkRecord;
-import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.NewFile;
 import io.wimbrel.protocol.v1.PutFilesRequest;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.UpdateAttributesRequest;
+import io.wimbrel.protocol.v1.Versioning;
 import io.wimbrel.protocol.v1.WriteCondition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves and deletes files.
+ * Saves files.
  *
  * <p>Every chunk needs min_upload_pieces live pieces on distinct hosts, by the replicated host
  * statuses. A piece on an offline host is recorded, and counts when the host returns. A piece whose
  * host has restarted since its acknowledgement is not recorded. A rejected write changes nothing.
  */
 final class FileCommands {
-  /** Bounds the time and memory of a command: after this many chunks it deletes no further file. */
-  static final int DELETION_CHUNK_LIMIT = 16_384;
-
   private static final int MAX_KEY_BYTES = 1024;
   private static final int MAX_INFO_BYTES = 32 << 10;
 
@@ -40,35 +37,47 @@ final class FileCommands {
   private final ApplyContext context;
   private final DirectoryTable directories;
   private final ChunkTable chunks;
-  private final ChunkDeletion deletion;
-  private final UsageTable usage;
+  private final VersionTable versions;
+  private final LockRules locks;
   private final WriteOrderTable writeOrder;
 
   FileCommands(
       ApplyContext context,
       DirectoryTable directories,
       ChunkTable chunks,
-      ChunkDeletion deletion,
+      VersionTable versions,
       WriteOrderTable writeOrder) {
     this.writeOrder = writeOrder;
     this.context = context;
     this.directories = directories;
     this.chunks = chunks;
-    this.deletion = deletion;
-    usage = new UsageTable(context);
+    this.versions = versions;
+    locks = new LockRules(context);
   }
+
+  /** The state of a key that a write has been checked against. */
+  record Target(VersionRows bucket, BucketSettings settings, @Nullable FileRow current) {}
 
   /** Adds one error per file to result, empty where it was saved. */
   void putFiles(PutFilesRequest request, WriteResult.Builder result) {
+    BucketSettings settings = readSettings(request.getHeader());
     for (NewFile file : request.getFilesList()) {
+      FileInfo saved = FileInfo.getDefaultInstance();
       try {
-        reportModificationTime(result, putFile(request.getHeader(), file));
+        saved = putFile(request.getHeader(), settings, file);
         result.addFileErrors("");
       } catch (RejectedRequestException e) {
-        reportModificationTime(result, 0);
         result.addFileErrors(e.getMessage());
       }
+      reportModificationTime(result, saved.getModifiedAtMs());
+      if (settings.getRevision() > 0) {
+        result.addSavedFiles(saved.toBuilder().clearKey().clearAttributes());
+      }
     }
+  }
+
+  BucketSettings readSettings(RequestHeader header) {
+    return versions.openBucket(header.getSubscriberId()).readSettings();
   }
 
   private void reportModificationTime(WriteResult.Builder result, long modifiedAtMs) {
@@ -77,47 +86,47 @@ final class FileCommands {
     }
   }
 
-  /**
-   * Gives info the time of its commit, but none before the replaced version's. A gateway sets the
-   * time before a commit that may be delayed, and its clock may differ.
-   */
-  FileInfo advanceModificationTime(FileInfo info, @Nullable FileRow previous) {
-    if (context.getFeatureLevel() < FeatureLevels.LEVEL_3) {
-      return info;
-    }
-    long previousMs = previous == null ? 0 : previous.getInfo().getModifiedAtMs();
-    return info.toBuilder().setModifiedAtMs(Math.max(context.proposedAtMs, previousMs)).build();
-  }
-
-  /** Returns the saved modification time, or 0 if the write was superseded. */
-  private long putFile(RequestHeader header, NewFile file) {
+  /** Returns an empty info if the write was superseded. */
+  private FileInfo putFile(RequestHeader header, BucketSettings settings, NewFile file) {
     int subscriberId = header.getSubscriberId();
-    FileInfo info = file.getInfo();
-    validateInfo(info);
+    validateInfo(file.getInfo());
+    FileInfo info = applyRequestedLock(settings, file.getInfo());
     requireFreeIndexes();
-    FileRow previous = checkCondition(subscriberId, info.getKey(), file.getCondition());
+    Target target = checkCondition(header, settings, info.getKey(), file.getCondition());
     List<ChunkRecord> records = chunks.createRecords(file.getChunksList());
     requireSize(info.getSize(), records.stream().mapToLong(ChunkRecord::getLength).sum());
-    if (!admitWrite(header, info, isConditional(file.getCondition()))) {
-      return 0;
+    if (!admitWrite(header, info, isConditional(settings, file.getCondition()))) {
+      return FileInfo.getDefaultInstance();
     }
-
     int fileIndex = directories.addFileNode(subscriberId, info.getKey());
     // The new node keeps the directory in existence; the new chunks reuse the freed indexes.
-    removeVersion(subscriberId, previous);
+    retireCurrent(target);
     var owner = new ChunkTable.Owner(subscriberId, info.getKey(), "", fileIndex);
     return saveFile(
-            owner,
-            advanceModificationTime(info, previous),
-            chunks.addChunks(owner, records),
-            records.stream().mapToLong(ChunkRecord::getChunkId).toArray())
-        .getModifiedAtMs();
+        target,
+        FileRow.newBuilder()
+            .setInfo(info)
+            .setFileIndex(fileIndex)
+            .addAllExtents(chunks.addChunks(owner, records)),
+        records.stream().mapToLong(ChunkRecord::getChunkId).toArray());
+  }
+
+  /** Starts the retention that the client has requested for info, if any. */
+  FileInfo applyRequestedLock(BucketSettings settings, FileInfo info) {
+    return info.hasLock()
+        ? info.toBuilder().setLock(locks.createLock(settings, info.getLock())).build()
+        : info;
   }
 
   void updateAttributes(UpdateAttributesRequest request, WriteResult.Builder result) {
     int subscriberId = request.getHeader().getSubscriberId();
     FileInfo info = request.getInfo();
     validateInfo(info);
+    AppendRules.requireMutableKey(request.getHeader(), info.getKey());
+    if (readSettings(request.getHeader()).getVersioning() != Versioning.VERSIONING_OFF) {
+      throw new RejectedRequestException(
+          "ServiceUnavailable", "versioning was enabled during the request");
+    }
     FileRow file = context.rows.findFile(subscriberId, info.getKey());
     if (file == null || file.getInfo().getVersion() != info.getVersion()) {
       throw new RejectedRequestException(
@@ -127,7 +136,7 @@ final class FileCommands {
       requireUnchanged(file, request.getIfUnchanged());
     }
     admitWrite(request.getHeader(), info, /* conditional= */ true);
-    long modifiedAtMs = advanceModificationTime(info, file).getModifiedAtMs();
+    long modifiedAtMs = versions.advanceModificationTime(info, file).getModifiedAtMs();
     reportModificationTime(result, modifiedAtMs);
     FileRow.Builder updated = file.toBuilder();
     updated
@@ -139,53 +148,21 @@ final class FileCommands {
         ShardKeys.encodePathKey(ShardKeys.FILES, subscriberId, info.getKey()), updated.build());
   }
 
-  /** Deletes a prefix of the keys, and returns the number of keys after it. */
-  int deleteFiles(DeleteFilesRequest request) {
-    int subscriberId = request.getHeader().getSubscriberId();
-    int keyIndex = 0;
-    int chunkCount = 0;
-    for (; keyIndex < request.getKeysCount() && chunkCount < DELETION_CHUNK_LIMIT; keyIndex++) {
-      String key = request.getKeys(keyIndex);
-      WriteOrderTable.Position position =
-          writeOrder.locateFileWrite(request.getHeader(), key, false);
-      if (position.isSuperseded()) {
-        context.traceChange(() -> ShardChanges.describeSupersededWrite(subscriberId, key, ""));
-        continue;
-      }
-      if (position.needsNewTicket()) {
-        break;
-      }
-      position.recordWrite();
-      FileRow file = context.rows.findFile(subscriberId, key);
-      if (file != null) {
-        context.batch.deleteKey(ShardKeys.encodePathKey(ShardKeys.FILES, subscriberId, key));
-        context.traceChange(() -> ShardChanges.describeDeletedFile(subscriberId, file.getInfo()));
-        removeVersion(subscriberId, file);
-        chunkCount += Extents.countChunks(file.getExtentsList());
-      } else if (request.getHeader().hasWriteTicket()) {
-        context.traceChange(() -> ShardChanges.describeDeletedAbsentKey(subscriberId, key));
-      }
-    }
-    return request.getKeysCount() - keyIndex;
-  }
-
-  /** Rejects the request if the subscriber has a file. */
+  /** Rejects the request if the bucket has a file, a version or a delete marker. */
   void requireNoFiles(int subscriberId) {
-
-    byte[] prefix = ShardKeys.encodeKey(ShardKeys.FILES, subscriberId);
-    context.rows.forEachRow(
-        prefix,
-        FileRow.parser(),
-        (_, file) -> {
-          throw new RejectedRequestException(
-              "BucketNotEmpty",
-              "the bucket is not empty; delete its files first, such as '%s'",
-              file.getInfo().getKey());
-        });
+    FileRow row = versions.openBucket(subscriberId).findAnyRow();
+    if (row != null) {
+      throw new RejectedRequestException(
+          "BucketNotEmpty",
+          "the bucket is not empty; delete its %s first, such as '%s'",
+          VersionRows.isCurrent(row) && !row.getInfo().getDeleteMarker() ? "files" : "versions",
+          row.getInfo().getKey());
+    }
   }
 
   /** Rejects every later attempt to save a file. */
   void closeSubscriber(int subscriberId) {
+    context.batch.deleteKey(ShardKeys.encodeKey(ShardKeys.BUCKET_SETTINGS, subscriberId));
     context.batch.putValue(
         ShardKeys.encodeKey(ShardKeys.CLOSED_SUBSCRIBERS, subscriberId), new byte[0]);
   }
@@ -202,37 +179,42 @@ final class FileCommands {
     }
   }
 
-  /**
-   * Returns the key's current version, if any, or rejects the request if condition is not met or
-   * the subscriber is closed.
-   */
-  @Nullable FileRow checkCondition(int subscriberId, String key, WriteCondition condition) {
-    requireOpen(subscriberId);
-
-    FileRow current = context.rows.findFile(subscriberId, key);
-    if (condition.getIfAbsent() && current != null) {
-      throw new RejectedRequestException("PreconditionFailed", "the key already exists");
-    }
-    if (!condition.getIfEtag().isEmpty()) {
-      if (current == null) {
-        throw new RejectedRequestException("NoSuchKey", "the key does not exist");
-      }
-      if (!current.getInfo().getEtag().equals(condition.getIfEtag())) {
-        throw new RejectedRequestException(
-            "PreconditionFailed",
-            "the ETag must be %.128s, but was %s",
-            condition.getIfEtag(),
-            current.getInfo().getEtag());
-      }
+  /** Rejects the request if condition is not met, or if the caller may not write key. */
+  Target checkCondition(
+      RequestHeader header, BucketSettings settings, String key, WriteCondition condition) {
+    requireOpen(header.getSubscriberId());
+    VersionRows bucket = versions.openBucket(header.getSubscriberId());
+    FileRow current = bucket.findCurrent(key);
+    FileRow file = current == null || current.getInfo().getDeleteMarker() ? null : current;
+    if (file != null) {
+      checkEtag(file.getInfo().getEtag(), condition);
+    } else if (condition.getIfPresent() || !condition.getIfEtag().isEmpty()) {
+      throw new RejectedRequestException("NoSuchKey", "the key does not exist");
     }
     if (condition.hasIfUnchanged()) {
-      requireUnchanged(current, condition.getIfUnchanged());
+      requireUnchanged(file, condition.getIfUnchanged());
     }
-    return current;
+    if (current != null) {
+      AppendRules.requireMutableKey(header, key);
+    }
+    return new Target(bucket, settings, current);
   }
 
-  static boolean isConditional(WriteCondition condition) {
-    return !condition.equals(WriteCondition.getDefaultInstance());
+  private static void checkEtag(String etag, WriteCondition condition) {
+    if (condition.getIfAbsent()
+        || (!condition.getIfNotEtag().isEmpty() && etag.equals(condition.getIfNotEtag()))) {
+      throw new RejectedRequestException("PreconditionFailed", "the key already exists");
+    }
+    if (!condition.getIfEtag().isEmpty() && !etag.equals(condition.getIfEtag())) {
+      throw new RejectedRequestException(
+          "PreconditionFailed", "the ETag must be %.128s, but was %s", condition.getIfEtag(), etag);
+    }
+  }
+
+  /** In a versioned bucket every write leaves a version, so none may succeed without effect. */
+  static boolean isConditional(BucketSettings settings, WriteCondition condition) {
+    return settings.getVersioning() != Versioning.VERSIONING_OFF
+        || !condition.equals(WriteCondition.getDefaultInstance());
   }
 
   /**
@@ -256,38 +238,28 @@ final class FileCommands {
   /** Compares more than the version, which an update of the attributes retains. */
   private void requireUnchanged(@Nullable FileRow current, FileInfo expected) {
     if (context.getFeatureLevel() >= FeatureLevels.LEVEL_3
-        && (current == null || !current.getInfo().equals(expected))) {
+        && (current == null
+            || !current.getInfo().equals(expected.toBuilder().clearExpiration().build()))) {
       throw new RejectedRequestException(
           "ServiceUnavailable", "version %d changed during the request", expected.getVersion());
     }
   }
 
-  /** Removes the chunks and node of a version, if any, whose row the caller replaces or deletes. */
-  void removeVersion(int subscriberId, @Nullable FileRow file) {
-    if (file != null) {
-      deletion.deleteExtents(subscriberId, file.getInfo().getKey(), file.getExtentsList());
-      directories.removeFileNode(subscriberId, file.getInfo().getKey(), file.getFileIndex());
-      usage.removeFile(subscriberId, file.getInfo().getKey(), file.getInfo().getSize());
-      context.counters.setFileCount(context.counters.getFileCount() - 1);
-    }
+  /** Removes the current version of target, or makes it noncurrent. {@link #saveFile} follows. */
+  void retireCurrent(Target target) {
+    versions.retireCurrent(target.bucket(), target.settings().getVersioning(), target.current());
   }
 
-  /** Makes the owner's key name the extents, under a new version. */
-  FileInfo saveFile(ChunkTable.Owner owner, FileInfo info, List<Extent> extents, long[] chunkIds) {
-    usage.addFile(owner.subscriberId(), owner.key(), info.getSize());
-    long version = context.counters.getLastFileVersion() + 1;
-    context.counters.setLastFileVersion(version).setFileCount(context.counters.getFileCount() + 1);
-    FileInfo saved = info.toBuilder().setVersion(version).build();
-    context.putRow(
-        ShardKeys.encodePathKey(ShardKeys.FILES, owner.subscriberId(), owner.key()),
-        FileRow.newBuilder()
-            .setInfo(saved)
-            .setFileIndex(owner.fileIndex())
-            .addAllExtents(extents)
-            .build());
-    context.traceChange(
-        () -> ShardChanges.describeSavedFile(owner.subscriberId(), saved, chunkIds));
-    return saved;
+  /** Makes row the current version of target, and returns its info. */
+  FileInfo saveFile(Target target, FileRow.Builder row, long[] chunkIds) {
+    BucketSettings settings = target.settings();
+    row.setInfo(
+        locks.applyDefaultRetention(
+            settings, versions.advanceModificationTime(row.getInfo(), target.current())));
+    FileRow saved = versions.addCurrent(target.bucket(), settings.getVersioning(), row);
+    context.traceChange(() ->
+        ShardChanges.describeSavedFile(target.bucket().bucketId(), saved.getInfo(), chunkIds));
+    return LifecycleRules.addExpiration(settings, saved);
   }
 
   void requireFreeIndexes() {

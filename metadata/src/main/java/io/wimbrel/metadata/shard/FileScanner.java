@@ -5,29 +5,41 @@ import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.shard.v1.DirectoryRow;
 import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.shard.v1.NameRow;
+import io.wimbrel.protocol.cluster.VersionIds;
 import io.wimbrel.protocol.v1.UnavailableFile;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Visits a shard's saved files by subscriber id and key, each once and with its health at that
- * moment. It holds the shard's lock for one batch at a time, so repairs keep committing.
+ * Visits every version of a shard's files by subscriber id, key and descending version, each once
+ * and with its health at that moment. It holds the shard's lock for one batch at a time, so repairs
+ * keep committing.
  */
 final class FileScanner {
   /** Bounds the keys that a query sorts in memory. */
   private static final int MAX_LOOKUPS = 1 << 15;
 
-  private static final int BATCH_FILES = 256;
+  /** The sum of the batches that a new VersionCursor reads, so that it reads no row twice. */
+  private static final int BATCH_FILES = 255;
+
   private static final int NO_SUBSCRIBER = -1;
+
+  /** A version need not exist. VersionRows.END follows all versions of its key. */
+  record Position(int subscriberId, String key, long version) {
+    static final Position START = new Position(0, "", VersionRows.END);
+
+    static Position fromRow(int subscriberId, FileRow row) {
+      return new Position(subscriberId, row.getInfo().getKey(), row.getInfo().getVersion());
+    }
+  }
 
   /** Runs under the shard's lock. */
   interface FileVisitor {
@@ -51,15 +63,14 @@ final class FileScanner {
   }
 
   void visitAllFiles() {
-    scanSubscribers(0, "", Integer.MAX_VALUE, _ -> true);
+    scanSubscribers(Position.START, Integer.MAX_VALUE, _ -> true);
   }
 
-  /** Visits every file of the affected subscribers, from firstId and afterKey up to lastId. */
-  void visitAffectedSubscribers(int firstId, String afterKey, int lastId) {
+  /** Visits every file of the affected subscribers, after start and up to lastId. */
+  void visitAffectedSubscribers(Position start, int lastId) {
     IntSet undecodableOwners = stateMachine.callLocked(this::listUndecodableOwners);
     scanSubscribers(
-        firstId,
-        afterKey,
+        start,
         lastId,
         subscriberId ->
             undecodableOwners.contains(subscriberId) || hasChunkBelowDataPieces(subscriberId));
@@ -69,19 +80,21 @@ final class FileScanner {
    * Visits only the unavailable files of that range, which it finds in the health tree. Returns
    * false, and visits nothing, if more than maxChunks or MAX_LOOKUPS chunks are unavailable.
    */
-  boolean tryVisitSparseLoss(int firstId, String afterKey, int lastId, long maxChunks) {
+  boolean tryVisitSparseLoss(Position start, int lastId, long maxChunks) {
     Optional<int[]> fileIndexes =
         stateMachine.callLocked(health -> listUnavailableIndexes(health, maxChunks));
     if (fileIndexes.isEmpty()) {
       return false;
     }
-    byte[] startKey = ShardKeys.encodePathKey(ShardKeys.FILES, firstId, afterKey);
-    for (byte[] fileKey : readFileKeys(fileIndexes.get()).tailSet(startKey, false)) {
+    for (Position position :
+        readPositions(fileIndexes.get()).tailMap(encodePosition(start), false).values()) {
       ShardScans.checkNotCancelled();
-      int subscriberId = ShardKeys.decodeNumber(fileKey, 0);
+      int subscriberId = position.subscriberId();
       if (subscriberId > lastId
           || !stateMachine.callLocked(health -> {
-            FileRow file = rows.findRow(fileKey, FileRow.parser());
+            FileRow file =
+                new VersionRows(rows, subscriberId)
+                    .findByNumber(position.key(), position.version());
             return file == null || visitFile(health, subscriberId, file);
           })) {
         break;
@@ -105,38 +118,55 @@ final class FileScanner {
             .toArray());
   }
 
-  /** Runs without the lock, so an index may be reused, and each key is only a candidate. */
-  private NavigableSet<byte[]> readFileKeys(int[] fileIndexes) {
-    NavigableSet<byte[]> fileKeys = new TreeSet<>(Arrays::compareUnsigned);
-    for (int fileIndex : fileIndexes) {
-      NameRow name =
-          rows.findRow(ShardKeys.encodeKey(ShardKeys.FILE_NAMES, fileIndex), NameRow.parser());
-      if (name != null) {
-        fileKeys.add(
-            ShardKeys.encodePathKey(ShardKeys.FILES, name.getSubscriberId(), name.getPath()));
-      }
-    }
-    return fileKeys;
+  /** Runs without the lock, so an index may be reused, and each position is only a candidate. */
+  private NavigableMap<byte[], Position> readPositions(int[] fileIndexes) {
+    return stateMachine.queryRows(
+        rows.purpose(),
+        snapshot -> {
+          NavigableMap<byte[], Position> positions = new TreeMap<>(Arrays::compareUnsigned);
+          for (int fileIndex : fileIndexes) {
+            NameRow name =
+                snapshot.findRow(
+                    ShardKeys.encodeKey(ShardKeys.FILE_NAMES, fileIndex), NameRow.parser());
+            FileRow file =
+                name == null
+                    ? null
+                    : new VersionRows(snapshot, name.getSubscriberId()).findNamedFile(name);
+            if (name != null && file != null) {
+              Position position = Position.fromRow(name.getSubscriberId(), file);
+              positions.put(encodePosition(position), position);
+            }
+          }
+          return positions;
+        });
   }
 
-  private void scanSubscribers(int firstId, String afterKey, int lastId, IntPredicate selected) {
-    for (int subscriberId = findFileOwner(firstId);
+  private byte[] encodePosition(Position position) {
+    return new VersionRows(rows, position.subscriberId())
+        .encodePosition(position.key(), position.version());
+  }
+
+  private void scanSubscribers(Position start, int lastId, IntPredicate selected) {
+    for (int subscriberId = findFileOwner(start.subscriberId());
         !ended && subscriberId != NO_SUBSCRIBER && subscriberId <= lastId;
         subscriberId = findFileOwner(subscriberId + 1)) {
       if (selected.test(subscriberId)) {
-        scanFiles(subscriberId, subscriberId == firstId ? afterKey : "");
+        scanFiles(
+            subscriberId == start.subscriberId()
+                ? start
+                : new Position(subscriberId, "", VersionRows.END));
       }
     }
   }
 
-  /** Returns the lowest id from firstId of a subscriber with saved files, or NO_SUBSCRIBER. */
+  /** Returns the lowest id from firstId of a subscriber with a directory, or NO_SUBSCRIBER. */
   private int findFileOwner(int firstId) {
     int[] subscriberId = {NO_SUBSCRIBER};
     rows.reader()
         .scanForward(
             rows.purpose(),
-            ShardKeys.FILES,
-            ShardKeys.encodeKey(ShardKeys.FILES, firstId),
+            ShardKeys.DIRECTORIES,
+            ShardKeys.encodeKey(ShardKeys.DIRECTORIES, firstId),
             (key, _) -> {
               subscriberId[0] = ShardKeys.decodeNumber(key, 0);
               return false;
@@ -169,32 +199,28 @@ final class FileScanner {
                 .mapToInt(chunk -> health.getFileIndex(chunk.chunkIndex())));
   }
 
-  private void scanFiles(int subscriberId, String afterKey) {
-    String lastKey = afterKey;
-    while (lastKey != null) {
+  private void scanFiles(Position start) {
+    Position last = start;
+    while (last != null) {
       ShardScans.checkNotCancelled();
-      String batchAfterKey = lastKey;
-      lastKey =
-          stateMachine.<@Nullable String>callLocked(
-              health -> scanBatch(health, subscriberId, batchAfterKey));
+      Position batchStart = last;
+      last = stateMachine.<@Nullable Position>callLocked(health -> scanBatch(health, batchStart));
     }
   }
 
-  /** Returns the last visited key, or null at the end of the scan. */
-  private @Nullable String scanBatch(ShardHealth health, int subscriberId, String afterKey) {
-    List<FileRow> files = new ArrayList<>();
-    rows.scanRows(
-        ShardKeys.encodeKey(ShardKeys.FILES, subscriberId),
-        ShardKeys.getSuccessor(ShardKeys.encodePathKey(ShardKeys.FILES, subscriberId, afterKey)),
-        FileRow.parser(),
-        (_, file) -> files.add(file) && files.size() < BATCH_FILES);
+  /** Returns the last visited position, or null at the end of the scan. */
+  private @Nullable Position scanBatch(ShardHealth health, Position start) {
+    int subscriberId = start.subscriberId();
+    List<FileRow> files =
+        new VersionCursor(new VersionRows(rows, subscriberId), "", start.key(), start.version())
+            .readRows(BATCH_FILES);
     updateUndecodableFiles(health);
     for (FileRow file : files) {
-      if (!visitFile(health, subscriberId, file)) {
+      if (!file.getInfo().getDeleteMarker() && !visitFile(health, subscriberId, file)) {
         return null;
       }
     }
-    return files.size() < BATCH_FILES ? null : files.getLast().getInfo().getKey();
+    return files.size() < BATCH_FILES ? null : Position.fromRow(subscriberId, files.getLast());
   }
 
   private boolean visitFile(ShardHealth health, int subscriberId, FileRow file) {
@@ -215,6 +241,9 @@ final class FileScanner {
             .setSize(file.getInfo().getSize())
             .setHealth(fileHealth)
             .setUndecodable(undecodable)
+            .setVersion(file.getInfo().getVersion())
+            .setNoncurrentVersionId(
+                VersionRows.isCurrent(file) ? "" : VersionIds.formatId(file.getInfo()))
             .build();
   }
 }

@@ -13,6 +13,7 @@ import io.wimbrel.metadata.shard.v1.NameRow;
 import io.wimbrel.metadata.shard.v1.ShardCounters;
 import io.wimbrel.metadata.shard.v1.UploadRow;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.cluster.VersionIds;
 import io.wimbrel.protocol.spread.DomainLevel;
 import io.wimbrel.protocol.v1.EntryHealth;
 import io.wimbrel.protocol.v1.Impact;
@@ -74,8 +75,8 @@ final class HealthQueries {
   }
 
   /**
-   * A path names the file or open upload with that key if there is one, unless the path ends with
-   * "/".
+   * A path names the least healthy version or open upload of that key if there is one, unless the
+   * path ends with "/". It can also name a noncurrent version, as EntryHealth does.
    */
   PathHealth getPathHealth(PathHealthRequest request) {
     int subscriberId = request.getHeader().getSubscriberId();
@@ -83,10 +84,19 @@ final class HealthQueries {
     boolean directoryPath = path.isEmpty() || path.endsWith("/");
     int maxEntries = limitEntries(request.getMaxEntries());
     String directory = directoryPath ? path : path + "/";
+    var bucket = new VersionRows(rows, subscriberId);
+    long worstVersion = directoryPath ? VersionRows.END : findWorstNoncurrentVersion(bucket, path);
     PathHealth result =
         stateMachine.callLocked(health -> {
           if (!directoryPath) {
-            FileRow file = rows.findFile(subscriberId, path);
+            FileRow file =
+                Stream.of(
+                        rows.findFile(subscriberId, path),
+                        bucket.findNoncurrent(path, worstVersion),
+                        findNamedVersion(bucket, path))
+                    .filter(row -> row != null && !row.getInfo().getDeleteMarker())
+                    .min(Comparator.comparingInt(row -> health.getFileHealth(row.getFileIndex())))
+                    .orElse(null);
             Optional<FileRow> upload = findWorseUpload(health, subscriberId, path, file);
             if (upload.isPresent()) {
               return describeFile(health, upload.get(), maxEntries).setOpenUpload(true).build();
@@ -116,6 +126,34 @@ final class HealthQueries {
         ? new DeepDirectoryScan(stateMachine, subscriberId, directory, maxEntries)
             .describeDirectory()
         : result;
+  }
+
+  /** Returns the number of key's least healthy noncurrent version, or VersionRows.END. */
+  private long findWorstNoncurrentVersion(VersionRows bucket, String key) {
+    long[] worstVersion = {VersionRows.END};
+    int[] worstHealth = {Integer.MAX_VALUE};
+    new BatchedScan(stateMachine, rows)
+        .scanTable(
+            bucket.encodeKeyPrefix(key),
+            FileRow.parser(),
+            (health, row) -> {
+              if (!row.getInfo().getDeleteMarker()
+                  && health.getFileHealth(row.getFileIndex()) < worstHealth[0]) {
+                worstHealth[0] = health.getFileHealth(row.getFileIndex());
+                worstVersion[0] = row.getInfo().getVersion();
+              }
+            },
+            () -> {});
+    return worstVersion[0];
+  }
+
+  private static @Nullable FileRow findNamedVersion(VersionRows bucket, String path) {
+    int keyLength = path.lastIndexOf(VersionIds.PATH_SEPARATOR);
+    String versionId =
+        keyLength < 0 ? "" : path.substring(keyLength + VersionIds.PATH_SEPARATOR.length());
+    return VersionIds.isValid(versionId)
+        ? bucket.findVersion(path.substring(0, keyLength), versionId)
+        : null;
   }
 
   /** Returns key's least healthy open upload that has chunks, if it is less healthy than file. */
@@ -243,9 +281,13 @@ final class HealthQueries {
   private EntryHealth describeNode(NodeHealth node) {
     byte[] table = node.directory() ? ShardKeys.DIRECTORY_NAMES : ShardKeys.FILE_NAMES;
     NameRow name = rows.getRow(ShardKeys.encodeKey(table, node.index()), NameRow.parser());
+    FileRow noncurrent =
+        name.getNoncurrentVersion() == 0
+            ? null
+            : new VersionRows(rows, name.getSubscriberId()).findNamedFile(name);
     return EntryHealth.newBuilder()
         .setSubscriberId(name.getSubscriberId())
-        .setPath(name.getPath())
+        .setPath(noncurrent == null ? name.getPath() : VersionRows.formatPath(noncurrent))
         .setDirectory(node.directory())
         .setHealth(Math.min(node.health(), stateMachine.getConfig().totalPieces()))
         .build();

@@ -55,11 +55,12 @@ final class LossQueries {
     } else if (!request.getAffectedOnly()) {
       scanner.visitAllFiles();
     } else if (usageComplete
-        && scanner.tryVisitSparseLoss(0, "", Integer.MAX_VALUE, Long.MAX_VALUE)) {
+        && scanner.tryVisitSparseLoss(
+            FileScanner.Position.START, Integer.MAX_VALUE, Long.MAX_VALUE)) {
       totals.forEach(
           (subscriberId, subscriber) -> applyUsage(subscriber, rows.readUsage(subscriberId)));
     } else {
-      scanner.visitAffectedSubscribers(0, "", Integer.MAX_VALUE);
+      scanner.visitAffectedSubscribers(FileScanner.Position.START, Integer.MAX_VALUE);
     }
     totals.forEach((subscriberId, subscriber) -> {
       if (!request.getAffectedOnly() || subscriber.getUnavailableFileCount() > 0) {
@@ -83,8 +84,9 @@ final class LossQueries {
     // For n unavailable files, the tree costs n reads, and a scan max_files * fileCount / n.
     long maxChunks =
         (long) Math.sqrt(request.getMaxFiles() * (double) rows.readCounters().getFileCount());
-    if (!scanner.tryVisitSparseLoss(firstId, request.getAfterKey(), lastId, maxChunks)) {
-      scanner.visitAffectedSubscribers(firstId, request.getAfterKey(), lastId);
+    var start = new FileScanner.Position(firstId, request.getAfterKey(), request.getAfterVersion());
+    if (!scanner.tryVisitSparseLoss(start, lastId, maxChunks)) {
+      scanner.visitAffectedSubscribers(start, lastId);
     }
     return page.build();
   }

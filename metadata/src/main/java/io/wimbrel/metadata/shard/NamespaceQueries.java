@@ -5,6 +5,7 @@ import io.wimbrel.metadata.shard.v1.Extent;
 import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.shard.v1.PartRow;
 import io.wimbrel.metadata.shard.v1.UploadRow;
+import io.wimbrel.protocol.v1.BucketSettings;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.protocol.v1.FileInfo;
@@ -16,6 +17,7 @@ import io.wimbrel.protocol.v1.ListUploadsRequest;
 import io.wimbrel.protocol.v1.ListUploadsResponse;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
+import io.wimbrel.protocol.v1.Versioning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers reads of files and uploads from one consistent view of the store. */
 final class NamespaceQueries {
-  private static final int MAX_LIST_ENTRIES = 1000;
+  static final int MAX_LIST_ENTRIES = 1000;
 
   private static final int MAX_CHUNKS_PER_RESPONSE = 4096;
 
@@ -66,13 +68,19 @@ final class NamespaceQueries {
 
   static GetFileResponse getFile(ShardRows rows, HostStatusTable hosts, GetFileRequest request) {
     RejectedRequestException.requireRange("offset", request.getOffset(), 0, Long.MAX_VALUE);
-    FileRow file = rows.findFile(request.getHeader().getSubscriberId(), request.getKey());
+    var bucket = new VersionRows(rows, request.getHeader().getSubscriberId());
+    FileRow file = bucket.findVersion(request.getKey(), request.getVersionId());
     if (file == null) {
       return GetFileResponse.getDefaultInstance();
     }
+    if (file.getInfo().getDeleteMarker()) {
+      return GetFileResponse.newBuilder().setDeleteMarker(file.getInfo()).build();
+    }
+    BucketSettings settings = bucket.readSettings();
     int maxChunks = Math.min(request.getMaxChunks(), MAX_CHUNKS_PER_RESPONSE);
     return GetFileResponse.newBuilder()
-        .setInfo(file.getInfo())
+        .setInfo(LifecycleRules.addExpiration(settings, file))
+        .setVersionedBucket(settings.getVersioning() != Versioning.VERSIONING_OFF)
         .addAllChunks(readFileChunks(rows, hosts, file, request.getOffset(), maxChunks, _ -> true))
         .build();
   }
@@ -147,7 +155,7 @@ final class NamespaceQueries {
 
     /** Returns false to end the scan, which resumes at seekKey if that is set. */
     boolean visitFile(FileInfo info) {
-      String commonPrefix = findCommonPrefix(info.getKey());
+      String commonPrefix = findCommonPrefix(request, info.getKey());
       boolean listed =
           commonPrefix == null || Arrays.compareUnsigned(encodeKey(commonPrefix), startAfter) > 0;
       int entryCount = response.getFilesCount() + response.getCommonPrefixesCount();
@@ -165,12 +173,12 @@ final class NamespaceQueries {
       seekKey = ShardKeys.getTextPrefixEnd(encodeKey(commonPrefix));
       return false;
     }
+  }
 
-    private @Nullable String findCommonPrefix(String key) {
-      String delimiter = request.getDelimiter();
-      int index = delimiter.isEmpty() ? -1 : key.indexOf(delimiter, request.getPrefix().length());
-      return index < 0 ? null : key.substring(0, index + delimiter.length());
-    }
+  static @Nullable String findCommonPrefix(ListFilesRequest request, String key) {
+    String delimiter = request.getDelimiter();
+    int index = delimiter.isEmpty() ? -1 : key.indexOf(delimiter, request.getPrefix().length());
+    return index < 0 ? null : key.substring(0, index + delimiter.length());
   }
 
   static UploadInfo getUpload(ShardRows rows, UploadRequest request) {

@@ -67,6 +67,7 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
         .setEpoch(state.getWriteEpoch())
         .setRequestCount(ticket.getRequestCount())
         .setWriteTicket(ticket)
+        .setFeatureLevel(state.getStore().getFeatureLevel())
         .build();
   }
 
@@ -155,11 +156,11 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
     Rpcs.respond(observer, () -> getReplica(request).closeSubscriber(request));
   }
 
-  private ShardReplica getReplica(RequestHeader header) {
+  ShardReplica getReplica(RequestHeader header) {
     return replicas.apply(header.getShardId());
   }
 
-  private <T> void respondWithQuery(
+  <T> void respondWithQuery(
       RequestHeader header,
       long memoryBytes,
       StreamObserver<T> observer,

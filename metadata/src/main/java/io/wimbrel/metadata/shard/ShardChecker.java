@@ -7,7 +7,6 @@ import io.wimbrel.health.IndexCheck;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.shard.v1.DirectoryRow;
 import io.wimbrel.metadata.shard.v1.Extent;
-import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.shard.v1.IndexSpace;
 import io.wimbrel.metadata.shard.v1.NameRow;
 import io.wimbrel.metadata.shard.v1.OwnerRow;
@@ -251,13 +250,10 @@ final class ShardChecker {
         ShardKeys.USAGE,
         UsageRow.parser(),
         (key, _) -> fileSizes.put(ShardKeys.decodeNumber(key, 0), new LongSummaryStatistics()));
-    rows.forEachRow(
-        ShardKeys.FILES,
-        FileRow.parser(),
-        (key, file) ->
-            fileSizes
-                .computeIfAbsent(ShardKeys.decodeNumber(key, 0), _ -> new LongSummaryStatistics())
-                .accept(file.getInfo().getSize()));
+    rows.forEachFile((subscriberId, file) ->
+        fileSizes
+            .computeIfAbsent(subscriberId, _ -> new LongSummaryStatistics())
+            .accept(file.getInfo().getSize()));
     fileSizes.forEach((subscriberId, sizes) -> {
       UsageRow usage = rows.readUsage(subscriberId);
       compareValue(

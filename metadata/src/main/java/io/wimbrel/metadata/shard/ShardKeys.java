@@ -18,6 +18,11 @@ import java.util.Arrays;
  * C        chunk index                      ChunkRecord
  * M        chunk index                      empty; the chunk has an unreadable or verified mark
  * F        subscriber id, key               FileRow
+ * V        subscriber id, key with 00       FileRow of a noncurrent version, or, with 0 as
+ *          as 00 01, 00 00, 2^63 - 1 minus  the last field, of a current delete marker
+ *          the version (64)
+ * v        subscriber id, key               version (64) of the noncurrent null version
+ * G        subscriber id                    BucketSettings
  * f        file index                       NameRow; also for open uploads and deleted chunks
  * D        subscriber id, directory path    DirectoryRow
  * d        directory index                  NameRow
@@ -54,6 +59,9 @@ final class ShardKeys {
   static final byte[] CHUNKS = {'C'};
   static final byte[] MARKED_CHUNKS = {'M'};
   static final byte[] FILES = {'F'};
+  static final byte[] VERSIONS = {'V'};
+  static final byte[] NULL_VERSIONS = {'v'};
+  static final byte[] BUCKET_SETTINGS = {'G'};
   static final byte[] FILE_NAMES = {'f'};
   static final byte[] DIRECTORIES = {'D'};
   static final byte[] DIRECTORY_NAMES = {'d'};
@@ -96,9 +104,13 @@ final class ShardKeys {
         table, Ints.toByteArray(subscriberId), path.getBytes(StandardCharsets.UTF_8));
   }
 
-  /** Escapes NUL, so that uploads sort by key and then by upload id whatever the key contains. */
+  /** Escapes NUL, so that rows sort by path and then by a suffix, whatever the path contains. */
+  static byte[] encodeEscapedPathKey(byte[] table, int subscriberId, String path) {
+    return encodePathKey(table, subscriberId, path.replace("\0", "\0\1"));
+  }
+
   static byte[] encodeUploadPrefix(int subscriberId, String keyPrefix) {
-    return encodePathKey(UPLOADS, subscriberId, keyPrefix.replace("\0", "\0\1"));
+    return encodeEscapedPathKey(UPLOADS, subscriberId, keyPrefix);
   }
 
   static byte[] encodeUploadKey(int subscriberId, String key, String uploadId) {

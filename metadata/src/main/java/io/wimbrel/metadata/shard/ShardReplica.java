@@ -1,11 +1,11 @@
 package io.wimbrel.metadata.shard;
 
 import com.google.common.base.Ticker;
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.wimbrel.health.HealthView;
 import io.wimbrel.health.RepairSchedule;
+import io.wimbrel.metadata.shard.v1.ClockReading;
 import io.wimbrel.metadata.shard.v1.CommitRepairs;
 import io.wimbrel.metadata.shard.v1.ExpireUpload;
 import io.wimbrel.metadata.shard.v1.ShardCommand;
@@ -52,6 +52,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -81,6 +82,7 @@ public final class ShardReplica implements Shard {
   private final ReplicatedLog<ShardResult> log;
   private final ClusterSource cluster;
   private final InstantSource clock;
+  private final Ticker ticker;
   private final ProposalBatcher batcher;
   private final EpochLeases epochLeases = new EpochLeases(Ticker.systemTicker());
   private final AtomicBoolean purging = new AtomicBoolean();
@@ -101,6 +103,16 @@ public final class ShardReplica implements Shard {
       ReplicatedLog<ShardResult> log,
       ClusterSource cluster,
       InstantSource clock) {
+    this(stateMachine, log, cluster, clock, Ticker.systemTicker());
+  }
+
+  ShardReplica(
+      ShardStateMachine stateMachine,
+      ReplicatedLog<ShardResult> log,
+      ClusterSource cluster,
+      InstantSource clock,
+      Ticker ticker) {
+    this.ticker = ticker;
     this.stateMachine = stateMachine;
     this.log = log;
     this.cluster = cluster;
@@ -297,42 +309,13 @@ public final class ShardReplica implements Shard {
             PutFilesResponse.newBuilder()
                 .addAllErrors(result.getFileErrorsList())
                 .addAllModifiedAtMs(result.getModifiedAtMsList())
+                .addAllSavedFiles(result.getSavedFilesList())
                 .build());
   }
 
   public CompletableFuture<DeleteFilesResponse> deleteFiles(DeleteFilesRequest request) {
-    return deleteLastKeys(request, request.getKeysCount());
-  }
-
-  /**
-   * Each step's request id derives from stored results, so a retry repeats the same steps. A step
-   * makes no progress if its first key needs a new ticket.
-   */
-  private CompletableFuture<DeleteFilesResponse> deleteLastKeys(
-      DeleteFilesRequest request, int keyCount) {
-    int totalCount = request.getKeysCount();
-    List<String> keys = request.getKeysList().subList(totalCount - keyCount, totalCount);
-    int stepCount = CommandCosts.countKeysWithinTarget(keys);
-    ByteString requestId = request.getHeader().getRequestId();
-    if (stepCount < totalCount) {
-      requestId = requestId.concat(ByteString.copyFrom(Ints.toByteArray(keyCount)));
-    }
-    // Older builds put every remaining key into a step, so their results must not be mistaken.
-    if (stepCount < keyCount) {
-      requestId = requestId.concat(ByteString.copyFrom(Ints.toByteArray(stepCount)));
-    }
-    var step =
-        DeleteFilesRequest.newBuilder()
-            .setHeader(request.getHeader().toBuilder().setRequestId(requestId))
-            .addAllKeys(keys.subList(0, stepCount));
-    return proposeWrite(
-            step.getHeader(), ShardCommand.newBuilder().setDeleteFiles(step), Stream.empty())
-        .thenApply(result -> keyCount - stepCount + result.getRemainingKeyCount())
-        .thenCompose(remainingCount ->
-            remainingCount == 0 || remainingCount == keyCount
-                ? CompletableFuture.completedFuture(
-                    DeleteFilesResponse.newBuilder().setRemainingKeyCount(remainingCount).build())
-                : deleteLastKeys(request, remainingCount));
+    return new DeletionSteps(this)
+        .deleteLastKeys(request, request.getKeysCount(), DeleteFilesResponse.newBuilder());
   }
 
   CompletableFuture<UpdateAttributesResponse> updateAttributes(UpdateAttributesRequest request) {
@@ -412,9 +395,36 @@ public final class ShardReplica implements Shard {
     return true;
   }
 
-  /** Proposes a command of the cluster with this leader's time. */
+  /** Proposes a command with this leader's time. */
   CompletableFuture<CommandResult> proposeTimedCommand(ShardCommand.Builder command) {
-    return batcher.proposeCommand(command.setProposedAtMs(clock.millis()));
+    return batcher.proposeCommand(
+        command
+            .setProposedAtMs(clock.millis())
+            .setClockReading(
+                ClockReading.newBuilder()
+                    .setLeaderTerm(stateMachine.getLeaderTerm())
+                    .setMonotonicMs(TimeUnit.NANOSECONDS.toMillis(ticker.read()))));
+  }
+
+  /** Proposes a reading for {@link ShardClock}, once that has started. Does not wait. */
+  void advanceClock() {
+    if (isLeader() && stateMachine.isClockStarted()) {
+      var _ =
+          proposeTimedCommand(
+              ShardCommand.newBuilder().setAdvanceClock(Empty.getDefaultInstance()));
+    }
+  }
+
+  /** Proposes a client's command that replicas below feature level 4 could not apply. */
+  CompletableFuture<Empty> proposeLevel4Write(RequestHeader header, ShardCommand.Builder command) {
+    if (getFeatureLevel() < FeatureLevels.LEVEL_4) {
+      throw Status.UNAVAILABLE
+          .withDescription(
+              "%s needs feature level 4, but shard %d has level %d"
+                  .formatted(command.getOperationCase(), getShardId(), getFeatureLevel()))
+          .asRuntimeException();
+    }
+    return discardResult(proposeWrite(header, command, Stream.empty()));
   }
 
   /** Aborts uploads that have been idle for their timeout. */
@@ -437,7 +447,7 @@ public final class ShardReplica implements Shard {
     return CompletableFuture.allOf(expiries.toArray(CompletableFuture<?>[]::new));
   }
 
-  private CompletableFuture<CommandResult> proposeExpiry(UploadRow row) {
+  CompletableFuture<CommandResult> proposeExpiry(UploadRow row) {
     var upload =
         UploadRequest.newBuilder()
             .setHeader(
@@ -457,7 +467,7 @@ public final class ShardReplica implements Shard {
    * A retry joins the write that is still pending under its request id. Replicating it again would
    * add load to a shard that is already too slow, until no attempt finishes before its timeout.
    */
-  private CompletableFuture<WriteResult> proposeWrite(
+  CompletableFuture<WriteResult> proposeWrite(
       RequestHeader header, ShardCommand.Builder command, Stream<NewChunk> chunks) {
     ByteString requestId = header.getRequestId();
     var start = new CompletableFuture<ShardCommand.Builder>();
@@ -484,9 +494,8 @@ public final class ShardReplica implements Shard {
                 .mapToInt(ChunkCodeRules::getRequiredLevel)
                 .reduce(OwnerTable.getRequiredLevel(header), Math::max))
         .thenCompose(_ ->
-            batcher.proposeCommand(
+            proposeTimedCommand(
                 command
-                    .setProposedAtMs(clock.millis())
                     .setMaxRemovedChunks(ChunkDeletion.MAX_STEP_CHUNKS)
                     .setMinUploadPieces(stateMachine.getConfig().minUploadPieces())))
         .thenApply(commandResult -> {

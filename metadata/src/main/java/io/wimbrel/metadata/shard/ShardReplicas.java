@@ -14,6 +14,7 @@ import io.wimbrel.raft.ReplicatedLog;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -69,6 +70,17 @@ public final class ShardReplicas implements AutoCloseable {
                   .forEach(ShardReplica::purgeDeletedChunks);
             }));
     resources.addResource(
+        PeriodicTask.start(
+            "shard-clock",
+            ShardClock.TICK_INTERVAL,
+            () -> replicas.values().forEach(ShardReplica::advanceClock)));
+    Duration lifecycleDay = Duration.ofSeconds(context.config().lifecycleDayS());
+    resources.addResource(
+        PeriodicTask.start(
+            "shard-lifecycle",
+            lifecycleDay.dividedBy(LifecyclePass.PASSES_PER_DAY),
+            () -> applyLifecycleRules(lifecycleDay)));
+    resources.addResource(
         PeriodicTask.start("shard-upload-expiry", EXPIRY_INTERVAL, this::expireUploads));
     resources.addResource(
         PeriodicTask.start("shard-read-counts", READ_COUNT_INTERVAL, this::recordReadCounts));
@@ -108,6 +120,15 @@ public final class ShardReplicas implements AutoCloseable {
     }
   }
 
+  private void applyLifecycleRules(Duration day) {
+    Map<ShardReplica, LifecyclePass> passes = new HashMap<>();
+    repeatStep(replica ->
+        passes
+            .computeIfAbsent(
+                replica, _ -> new LifecyclePass(replica, InstantSource.system(), day.toMillis()))
+            .runStep());
+  }
+
   private void recordReadCounts() {
     replicas.values().forEach(ShardReplica::recordReadCounts);
   }
@@ -136,8 +157,10 @@ public final class ShardReplicas implements AutoCloseable {
   }
 
   public List<BindableService> createServices(Function<Shard, List<Alert>> alertSource) {
+    var namespace = new NamespaceRpcService(this::getShard);
     return List.of(
-        new NamespaceRpcService(this::getShard),
+        namespace,
+        new VersionRpcService(namespace),
         new BillingRpcService(this::getShard),
         new ShardHealthRpcService(this::getShard, context.name(), alertSource));
   }

@@ -166,16 +166,26 @@ record ShardRows(StoreReader reader, ReadPurpose purpose) {
         });
   }
 
+  /** Visits every version that holds data, with the id of its bucket. */
+  void forEachFile(BiConsumer<Integer, FileRow> visitor) {
+    for (byte[] table : List.of(ShardKeys.FILES, ShardKeys.VERSIONS)) {
+      forEachRow(
+          table,
+          FileRow.parser(),
+          (key, row) -> {
+            if (!row.getInfo().getDeleteMarker()) {
+              visitor.accept(ShardKeys.decodeNumber(key, 0), row);
+            }
+          });
+    }
+  }
+
   /** Returns, by chunk index, the owning file index, NO_OWNER or MULTIPLE_OWNERS. */
   int[] readChunkOwners() {
     int[] owners = new int[readCounters().getChunkIndexes().getNextIndex()];
     Arrays.fill(owners, NO_OWNER);
-    forEachRow(
-        ShardKeys.FILES,
-        FileRow.parser(),
-        (_, file) ->
-            file.getExtentsList()
-                .forEach(extent -> assignOwner(owners, extent, file.getFileIndex())));
+    forEachFile((_, file) ->
+        file.getExtentsList().forEach(extent -> assignOwner(owners, extent, file.getFileIndex())));
     for (byte[] table : List.of(ShardKeys.PART_EXTENTS, ShardKeys.DELETED_EXTENTS)) {
       forEachRow(
           table,

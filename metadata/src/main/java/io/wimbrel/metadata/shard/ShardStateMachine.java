@@ -47,6 +47,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   private volatile long writeEpoch;
   private volatile long deletedChunkCount;
   private volatile boolean usageIncomplete;
+  private volatile boolean clockStarted;
   private volatile boolean leading;
   private volatile boolean stopped;
   private volatile @Nullable UncheckedIOException healthFailure;
@@ -74,6 +75,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     writeEpoch = context.counters.getWriteEpoch();
     deletedChunkCount = context.counters.getDeletedChunkCount();
     usageIncomplete = new UsageTable(context).needsCounting();
+    clockStarted = context.counters.hasClock();
   }
 
   @Override
@@ -174,6 +176,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     writeEpoch = context.counters.getWriteEpoch();
     deletedChunkCount = context.counters.getDeletedChunkCount();
     usageIncomplete = new UsageTable(context).needsCounting();
+    clockStarted = context.counters.hasClock();
     listeners.forEach(listener -> listener.handleBatchApplied(logIndex));
   }
 
@@ -229,6 +232,9 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   public void markRestored(long logIndex) {
     runLocked(() -> {
       context.counters.setWriteEpoch(logIndex).setMinimumEpoch(logIndex);
+      if (context.counters.hasClock()) {
+        context.counters.getClockBuilder().clearLastReading();
+      }
       commitBatch(logIndex);
     });
   }
@@ -344,6 +350,11 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     return leading && !stopped;
   }
 
+  /** Returns the last term in which this replica has led, or 0. */
+  long getLeaderTerm() {
+    return leaderTerm;
+  }
+
   long getWriteEpoch() {
     return writeEpoch;
   }
@@ -355,6 +366,10 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
         .setLeaderTerm(leaderTerm)
         .setSequence(ticketCount.incrementAndGet())
         .build();
+  }
+
+  boolean isClockStarted() {
+    return clockStarted;
   }
 
   boolean hasUncountedFiles() {

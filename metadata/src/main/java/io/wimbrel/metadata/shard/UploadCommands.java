@@ -13,10 +13,12 @@ import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.AppendChunksRequest;
 import io.wimbrel.protocol.v1.BeginUploadRequest;
+import io.wimbrel.protocol.v1.BucketSettings;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.CompleteUploadRequest;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.PartInfo;
+import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
 import java.util.ArrayList;
@@ -74,7 +76,13 @@ final class UploadCommands {
     boolean exempt = isLevel3() && !info.getMultipart();
     var upload =
         UploadRow.newBuilder()
-            .setUpload(info.toBuilder().clearParts().setExemptFromLimit(exempt))
+            .setUpload(
+                info.toBuilder()
+                    .setInfo(
+                        files.applyRequestedLock(
+                            files.readSettings(request.getHeader()), info.getInfo()))
+                    .clearParts()
+                    .setExemptFromLimit(exempt))
             .setSubscriberId(subscriberId)
             .setActiveAtMs(timeMs);
     byte[] key = encodeKey(upload);
@@ -102,7 +110,7 @@ final class UploadCommands {
 
   void appendChunks(AppendChunksRequest request, long timeMs) {
     requireOpen(request.getUpload().getHeader().getSubscriberId());
-    UploadRow.Builder upload = context.rows.requireUpload(request.getUpload()).toBuilder();
+    UploadRow.Builder upload = requireMutableUpload(request.getUpload()).toBuilder();
     int fileIndex = upload.getFileIndex();
     int partNumber = request.getPartNumber();
     RejectedRequestException.requireRange("part_number", partNumber, 1, MAX_PART_NUMBER);
@@ -172,32 +180,37 @@ final class UploadCommands {
   }
 
   FileInfo completeUpload(CompleteUploadRequest request) {
-    UploadRow upload = context.rows.requireUpload(request.getUpload());
+    RequestHeader header = request.getUpload().getHeader();
+    UploadRow upload = requireMutableUpload(request.getUpload());
     ChunkTable.Owner owner = getOwner(upload);
     List<Extent> extents = selectExtents(upload, request.getPartsList());
     long size = countBytes(extents);
     if (request.getInfo().getSize() != 0) {
       FileCommands.requireSize(request.getInfo().getSize(), size);
     }
-    FileInfo info = request.getInfo().toBuilder().setKey(owner.key()).setSize(size).build();
+    BucketSettings settings = files.readSettings(header);
+    FileInfo.Builder completed =
+        files.applyRequestedLock(settings, request.getInfo()).toBuilder()
+            .setKey(owner.key())
+            .setSize(size);
+    if (upload.getUpload().getInfo().hasLock()) {
+      completed.setLock(upload.getUpload().getInfo().getLock());
+    }
+    FileInfo info = completed.build();
     FileCommands.validateInfo(info);
-    FileRow previous =
-        files.checkCondition(owner.subscriberId(), owner.key(), request.getCondition());
+    FileCommands.Target target =
+        files.checkCondition(header, settings, owner.key(), request.getCondition());
     extents.forEach(chunks::requireUploadHealth);
     if (!files.admitWrite(
-        request.getUpload().getHeader(),
-        info,
-        FileCommands.isConditional(request.getCondition()))) {
+        header, info, FileCommands.isConditional(settings, request.getCondition()))) {
       discardUpload(upload);
       return info;
     }
-
     closeUpload(upload, new HashSet<>(extents));
-    files.removeVersion(owner.subscriberId(), previous);
+    files.retireCurrent(target);
     return files.saveFile(
-        owner,
-        files.advanceModificationTime(info, previous),
-        extents,
+        target,
+        FileRow.newBuilder().setInfo(info).setFileIndex(owner.fileIndex()).addAllExtents(extents),
         chunks.readTracedChunkIds(extents));
   }
 
@@ -244,7 +257,13 @@ final class UploadCommands {
   }
 
   void abortUpload(UploadRequest request) {
-    discardUpload(context.rows.requireUpload(request));
+    discardUpload(requireMutableUpload(request));
+  }
+
+  private UploadRow requireMutableUpload(UploadRequest request) {
+    UploadRow upload = context.rows.requireUpload(request);
+    AppendRules.requireMutableUpload(request.getHeader(), upload.getUpload());
+    return upload;
   }
 
   void expireUpload(ExpireUpload command) {
@@ -268,7 +287,9 @@ final class UploadCommands {
           (_, row) -> {
             if (row.getUpload().getMultipart()) {
               throw new RejectedRequestException(
-                  "BucketNotEmpty",
+                  context.getFeatureLevel() >= FeatureLevels.LEVEL_4
+                      ? "BucketHasUploads"
+                      : "BucketNotEmpty",
                   "the bucket is not empty; abort its multipart uploads first, such as %s of '%s'",
                   row.getUpload().getUploadId(),
                   row.getUpload().getInfo().getKey());

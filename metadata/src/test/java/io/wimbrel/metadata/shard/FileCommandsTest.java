@@ -156,7 +156,7 @@ class FileCommandsTest extends ShardFixture {
     shard.putFile(
         "large",
         Stream.generate(() -> shard.createChunk(1, 2, 3, 4))
-            .limit(FileCommands.DELETION_CHUNK_LIMIT)
+            .limit(DeleteCommands.DELETION_CHUNK_LIMIT)
             .toArray(NewChunk[]::new));
     shard.putFile("small");
     var request =

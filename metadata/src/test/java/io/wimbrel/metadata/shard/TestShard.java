@@ -2,6 +2,7 @@ package io.wimbrel.metadata.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import io.wimbrel.metadata.fixtures.UnreplicatedLog;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
@@ -40,6 +41,7 @@ import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.raft.ReplicatedStateMachine;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -67,6 +69,7 @@ final class TestShard implements AutoCloseable {
   ClusterSnapshot cluster = ClusterSnapshot.EMPTY;
   int clusterFeatureLevel = FeatureLevels.getSupportedLevel();
   Instant time = Instant.EPOCH;
+  Duration monotonicTime = Duration.ZERO;
   private long lastChunkId;
 
   /** Opens the replica in directory, and applies nothing. */
@@ -90,7 +93,13 @@ final class TestShard implements AutoCloseable {
             stateMachine,
             new UnreplicatedLog<>(stateMachine, this::commitCommand),
             _ -> CompletableFuture.completedFuture(cluster),
-            () -> time);
+            () -> time,
+            new Ticker() {
+              @Override
+              public long read() {
+                return monotonicTime.toNanos();
+              }
+            });
   }
 
   /** Returns a leader that knows hosts 1 to HOST_COUNT, all online. */

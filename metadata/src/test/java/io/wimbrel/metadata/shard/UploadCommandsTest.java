@@ -212,7 +212,8 @@ class UploadCommandsTest extends ShardFixture {
   void closesSubscriberOnlyWithoutMultipartUploadsAndThenStoresNothing() {
     shard.beginUpload("a", "long-put", false);
     shard.beginUpload("b", "u", true);
-    assertThatThrownBy(this::closeSubscriber).hasMessageContainingAll("BucketNotEmpty", "u of 'b'");
+    assertThatThrownBy(this::closeSubscriber)
+        .hasMessageContainingAll("BucketHasUploads", "u of 'b'");
     shard.uploadPart("b", "u", 1, shard.createChunk(1, 2, 3, 4));
     Rpcs.await(shard.replica.abortUpload(TestShard.createUploadRequest("b", "u")));
 

@@ -39,6 +39,7 @@ public record ClusterConfig(
     int hostExpiryS,
     int gcIntervalS,
     int trashRetentionS,
+    int lifecycleDayS,
     String backupDirectory,
     String backupS3Endpoint,
     String backupS3Region,
@@ -89,6 +90,7 @@ public record ClusterConfig(
     checkRange("host_return_timeout_s", hostReturnTimeoutS, 0, Integer.MAX_VALUE);
     checkRange("host_expiry_s", hostExpiryS, 10, Integer.MAX_VALUE);
     checkRange("gc_interval_s", gcIntervalS, 1, Integer.MAX_VALUE);
+    checkRange("lifecycle_day_s", lifecycleDayS, 1, 86_400);
     if (backupDirectory.startsWith(S3_SCHEME)) {
       checkS3Location(backupDirectory, backupS3Endpoint);
     }

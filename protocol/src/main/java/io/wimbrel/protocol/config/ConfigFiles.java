@@ -39,6 +39,7 @@ public final class ConfigFiles {
         "host_expiry_s": 604800,
         "gc_interval_s": 3600,
         "trash_retention_s": 604800,
+        "lifecycle_day_s": 86400,
         "backup_directory": "backups",
         "backup_s3_endpoint": "",
         "backup_s3_region": "us-east-1",

@@ -106,6 +106,9 @@ public final class RpcPermissions {
     grant(GATEWAYS, "v1.ShardRepairService", "GetRecodingStatus");
 
     grant(GATEWAYS, "v1.SubscriberService", "ChangeSubscriber");
+
+    grant(GATEWAYS, "v1.VersionService", "GetBucketSettings", "UpdateBucketSettings");
+    grant(GATEWAYS, "v1.VersionService", "ListVersions", "UpdateObjectLock");
   }
 
   private RpcPermissions() {}
