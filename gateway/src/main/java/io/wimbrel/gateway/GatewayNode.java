@@ -91,9 +91,9 @@ public final class GatewayNode implements Node {
     long heapBytes = Runtime.getRuntime().maxMemory();
     GatewayLimits limits = computeLimits(config.gatewayMemoryMib(), heapBytes);
     LOGGER.info(
-        "The heap admits {} concurrent requests, and {} per bucket",
+        "The heap admits {} concurrent requests, and {} per subscriber and direction",
         limits.maxRequests(),
-        limits.maxRequestsPerBucket());
+        limits.maxRequestsPerSubscriber());
     var store =
         new ObjectStore(
             transfers.getReader(),
@@ -120,6 +120,7 @@ public final class GatewayNode implements Node {
           address.isLoopback() ? null : context.credentials().createSslContext(),
           handler,
           requestLog,
+          limits,
           subscribers);
       return;
     }
@@ -127,7 +128,7 @@ public final class GatewayNode implements Node {
         new CertificateReloader(
             Path.of(config.s3CertificateFile()), Path.of(config.s3PrivateKeyFile()));
     GatewayServer server =
-        startServer(context, reloader.getSslContext(), handler, requestLog, subscribers);
+        startServer(context, reloader.getSslContext(), handler, requestLog, limits, subscribers);
     resources.addResource(
         PeriodicTask.start(
             "s3-certificate",
@@ -156,6 +157,7 @@ public final class GatewayNode implements Node {
       @Nullable SSLContext sslContext,
       S3Handler handler,
       RequestLog requestLog,
+      GatewayLimits limits,
       ClusterSubscriberDirectory subscribers) {
     return resources.addResource(
         new GatewayServer(
@@ -163,6 +165,7 @@ public final class GatewayNode implements Node {
             sslContext,
             handler,
             requestLog,
+            limits.getMaxIdleConnections(),
             subscribers::isLeaderReachable,
             Duration.ofSeconds(context.config().gatewayDrainS())));
   }

@@ -1,5 +1,6 @@
 package io.wimbrel.gateway;
 
+import io.wimbrel.gateway.admission.IdleConnections;
 import io.wimbrel.gateway.api.S3Handler;
 import io.wimbrel.gateway.http.OpaqueTargetConnectionFactory;
 import java.net.InetSocketAddress;
@@ -47,6 +48,7 @@ final class GatewayServer implements AutoCloseable {
       @Nullable SSLContext sslContext,
       S3Handler handler,
       RequestLog requestLog,
+      int maxIdleConnections,
       BooleanSupplier leaderCheck,
       Duration drainTime) {
     this.drainTime = drainTime;
@@ -69,11 +71,8 @@ final class GatewayServer implements AutoCloseable {
       tls.setSslContext(sslContext);
       configuration.addCustomizer(new SecureRequestCustomizer(false));
     }
-    connector =
-        new ServerConnector(
-            server,
-            sslContext == null ? null : tls,
-            new OpaqueTargetConnectionFactory(configuration));
+    var http = new OpaqueTargetConnectionFactory(configuration);
+    connector = new ServerConnector(server, sslContext == null ? null : tls, http);
     connector.setHost(address.getAddress().getHostAddress());
     connector.setPort(address.getPort());
     connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
@@ -83,8 +82,10 @@ final class GatewayServer implements AutoCloseable {
     server.addConnector(connector);
     readiness = new ReadinessHandler(handler, leaderCheck);
     requests = new GracefulHandler(readiness);
-    server.setHandler(requests);
     server.setRequestLog(requestLog);
+    var idleConnections = new IdleConnections(requests, maxIdleConnections);
+    http.addEventListener(idleConnections);
+    server.setHandler(idleConnections);
     try {
       server.start();
     } catch (Exception e) {

@@ -136,6 +136,7 @@ final class GatewayFixture implements AutoCloseable {
             sslContext,
             new S3Handler(new FixedSubscribers(), "localhost", namespace, store, limits, metrics),
             (request, response) -> requestLog.log(request, response),
+            limits.getMaxIdleConnections(),
             () -> leaderReachable,
             Duration.ofSeconds(3));
     endpoint =

@@ -18,12 +18,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The request limits that a gateway derives from its heap. */
 class GatewayHeapTest {
   /** Measured for a stalled TLS download; see journal/bug-stalled-requests-exhaust-heap.md. */
   private static final long REQUEST_HEAP_BYTES = 106 << 10;
+
+  private static final int IDLE_CONNECTION_COUNT = 200;
 
   @ParameterizedTest
   @CsvSource({
@@ -41,7 +42,7 @@ class GatewayHeapTest {
     long requestBytes = 2L * limits.maxRequests() * REQUEST_HEAP_BYTES;
     long idleBytes = 24 << 20;
     assertThat(idleBytes + (budgetMib << 20) * 7 / 6 + requestBytes).isLessThan(heapMib << 20);
-    assertThat(limits.maxRequestsPerBucket()).isEqualTo(limits.maxRequests() / 4);
+    assertThat(limits.maxRequestsPerSubscriber()).isEqualTo(limits.maxRequests() / 4);
   }
 
   @ParameterizedTest
@@ -52,7 +53,7 @@ class GatewayHeapTest {
 
   @Test
   void admitsRequestsWithoutSpareHeap() {
-    assertThat(GatewayNode.computeLimits(0, 64 << 20).maxRequestsPerBucket()).isEqualTo(8);
+    assertThat(GatewayNode.computeLimits(0, 64 << 20).maxRequestsPerSubscriber()).isEqualTo(8);
   }
 
   /** A shutdown waits 45 s for every request that still waits for its body. */
@@ -69,34 +70,44 @@ class GatewayHeapTest {
     }
   }
 
-  /** The heap of one slot, 256 KiB, holds about 25 idle TLS connections. */
   @Test
-  @ExpectedToFail(
-      value = "Connections without a request are not limited",
-      withExceptions = AssertionError.class)
   void boundsIdleConnectionsByTheHeap() throws IOException {
     var limits = new GatewayLimits(1, 1, Duration.ofHours(1), Duration.ofHours(1));
     try (var gateway = new GatewayFixture(640, 64 << 20, null, limits);
         var selector = Selector.open();
         var closer = Closer.create()) {
-      var address = new InetSocketAddress(gateway.endpoint.getHost(), gateway.endpoint.getPort());
-      for (int index = 0; index < 200; index++) {
-        closer
-            .register(SocketChannel.open(address))
-            .configureBlocking(false)
-            .register(selector, SelectionKey.OP_READ);
-      }
-      gateway.putObject("key", new byte[1]);
+      openIdleConnections(gateway, selector, closer);
 
-      assertThat(selector.select(2000)).as("closed connections").isPositive();
+      awaitClosedConnections(selector, IDLE_CONNECTION_COUNT - limits.getMaxIdleConnections());
+      gateway.putObject("key", new byte[1]);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Blocked downloads can hold all of a bucket's slots",
-      withExceptions = AssertionError.class)
-  void admitsUploadBesideBlockedDownloadsOfItsBucket() throws IOException {
+  void keepsConnectionOfRunningRequestBesideIdleOnes() throws IOException {
+    var limits = new GatewayLimits(1, 1, Duration.ofHours(1), Duration.ofHours(1));
+    try (var gateway = new GatewayFixture(640, 64 << 20, null, limits);
+        var upload =
+            new RawRequest(
+                gateway.endpoint,
+                "PUT",
+                GatewayFixture.BUCKET,
+                "key",
+                Map.of("Content-Length", "1"));
+        var selector = Selector.open();
+        var closer = Closer.create()) {
+      await().atMost(Duration.ofMinutes(1)).until(() -> gateway.store.getReservedBytes() > 0);
+      openIdleConnections(gateway, selector, closer);
+      awaitClosedConnections(selector, IDLE_CONNECTION_COUNT - limits.getMaxIdleConnections());
+
+      upload.sendBody(new byte[1]);
+
+      assertThat(upload.readResponse()).startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
+  void admitsUploadBesideBlockedDownloadsOfItsSubscriber() throws IOException {
     var limits = new GatewayLimits(32, 2, Duration.ofSeconds(1), Duration.ofHours(1));
     var readsReleased = new CompletableFuture<Void>();
     try (var gateway = new GatewayFixture(640, 64 << 20, null, limits)) {
@@ -115,6 +126,21 @@ class GatewayHeapTest {
         readsReleased.complete(null);
       }
     }
+  }
+
+  private static void openIdleConnections(GatewayFixture gateway, Selector selector, Closer closer)
+      throws IOException {
+    var address = new InetSocketAddress(gateway.endpoint.getHost(), gateway.endpoint.getPort());
+    for (int index = 0; index < IDLE_CONNECTION_COUNT; index++) {
+      closer
+          .register(SocketChannel.open(address))
+          .configureBlocking(false)
+          .register(selector, SelectionKey.OP_READ);
+    }
+  }
+
+  private static void awaitClosedConnections(Selector selector, int expectedCount) {
+    await().atMost(Duration.ofMinutes(1)).until(() -> selector.selectNow(_ -> {}) == expectedCount);
   }
 
   private static RawRequest sendRejectedUpload(GatewayFixture gateway) throws IOException {

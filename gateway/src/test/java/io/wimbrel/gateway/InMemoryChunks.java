@@ -12,21 +12,27 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /** Keeps chunks in memory, completes transfers on other threads, and injects failures. */
 final class InMemoryChunks implements ChunkReader, ChunkWriter {
   final AtomicInteger remainingWrites = new AtomicInteger(Integer.MAX_VALUE);
+  final AtomicLong lastChunkId = new AtomicLong();
   final AtomicLong peakWriteBytes = new AtomicLong();
   final AtomicInteger startedReadCount = new AtomicInteger();
+  final AtomicInteger startedWriteCount = new AtomicInteger();
   final AtomicInteger cancelledReadCount = new AtomicInteger();
   volatile boolean degraded;
   volatile CompletableFuture<Void> readBarrier = CompletableFuture.completedFuture(null);
+
+  /** Selects the chunk ids whose reads wait for readBarrier. */
+  volatile LongPredicate readBarrierFilter = _ -> true;
+
   volatile Runnable readInterceptor = () -> {};
   volatile CompletableFuture<Void> writeBarrier = CompletableFuture.completedFuture(null);
 
   private final Map<Long, byte[]> plaintextById = new ConcurrentHashMap<>();
-  private final AtomicLong lastChunkId = new AtomicLong();
   private final AtomicLong activeWriteBytes = new AtomicLong();
 
   @Override
@@ -47,7 +53,10 @@ final class InMemoryChunks implements ChunkReader, ChunkWriter {
     CompletableFuture<?> memory =
         degraded ? reconstructionMemory.get() : CompletableFuture.completedFuture(null);
     // A test may replace the barrier as soon as startedReadCount has risen.
-    CompletableFuture<Void> barrier = readBarrier;
+    CompletableFuture<Void> barrier =
+        readBarrierFilter.test(record.getChunkId())
+            ? readBarrier
+            : CompletableFuture.completedFuture(null);
     CompletableFuture<byte[]> read =
         memory
             .thenRun(startedReadCount::incrementAndGet)
@@ -65,9 +74,11 @@ final class InMemoryChunks implements ChunkReader, ChunkWriter {
   @Override
   public CompletableFuture<NewChunk> writeChunk(
       int shardId, long epoch, byte[] plaintext, int length) {
+    CompletableFuture<Void> barrier = writeBarrier;
+    startedWriteCount.incrementAndGet();
     peakWriteBytes.accumulateAndGet(
         activeWriteBytes.addAndGet(length + estimateWriteMemoryBytes(length)), Math::max);
-    return writeBarrier.thenApplyAsync(_ -> {
+    return barrier.thenApplyAsync(_ -> {
       activeWriteBytes.addAndGet(-length - estimateWriteMemoryBytes(length));
       if (remainingWrites.getAndDecrement() <= 0) {
         throw new TransferException(

@@ -25,7 +25,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
@@ -39,8 +38,13 @@ class OverloadIsolationTest {
   /** Below the socket timeout of the clients, whose disconnection would release memory. */
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
+  /** No request stalls, so none loses its memory. */
+  private static final GatewayLimits LIMITS =
+      new GatewayLimits(100, 100, Duration.ofHours(1), Duration.ofHours(1));
+
   @AutoClose
-  private final GatewayFixture gateway = new GatewayFixture(CHUNK_BYTES, 16 * CHUNK_BYTES, null);
+  private final GatewayFixture gateway =
+      new GatewayFixture(CHUNK_BYTES, 16 * CHUNK_BYTES, null, LIMITS);
 
   @AutoClose
   private final S3Client otherClient =
@@ -79,7 +83,7 @@ class OverloadIsolationTest {
 
   @Test
   void servesUploadsWhileDownloadsAreOverloaded() {
-    startSlowDownloads();
+    startSlowDownloads(gateway);
 
     assertFinishes(() -> gateway.putObject("new", new byte[CHUNK_BYTES / 2]));
   }
@@ -87,24 +91,37 @@ class OverloadIsolationTest {
   @Test
   void servesDownloadWhileThoseOfAnotherSubscriberAreSlow() {
     putOtherObject("fast", new byte[CHUNK_BYTES / 2]);
-    startSlowDownloads();
+    startSlowDownloads(gateway);
 
     assertFinishes(
         () -> otherClient.getObjectAsBytes(request -> request.bucket(OTHER_BUCKET).key("fast")));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Slow downloads keep their working memory, and further ones wait for it",
-      withExceptions = AssertionError.class)
   void startsDownloadWhileManySlowDownloadsOfItsSubscriberRun() {
-    gateway.putObject("fast", CONTENT);
-    startSlowDownloads();
+    var limits = new GatewayLimits(100, 100, Duration.ofHours(1), Duration.ofSeconds(1));
+    try (var small = new GatewayFixture(CHUNK_BYTES, 16 * CHUNK_BYTES, null, limits)) {
+      small.putObject("fast", CONTENT);
+      try {
+        startSlowDownloads(small);
 
-    CompletableFuture<?> download = startRequest(() -> gateway.getContent("fast"));
-    blockedRequests.add(download);
+        assertFinishes(() -> assertThat(small.getContent("fast")).isEqualTo(CONTENT));
+        assertThat(small.chunks.cancelledReadCount).as("preempted reads").hasPositiveValue();
+      } finally {
+        finishBlockedRequests();
+      }
+    }
+  }
 
-    assertThat(download).succeedsWithin(Duration.ofSeconds(2));
+  @Test
+  void startsOnlyGuaranteedWritesOfAFloodAndThenThoseOfAnotherSubscriber() {
+    gateway.chunks.writeBarrier = barrier;
+    startBlockedRequests(40, index -> gateway.putObject("key-" + index, new byte[100]));
+    await().atMost(TIMEOUT).until(() -> gateway.chunks.startedWriteCount.get() >= 16);
+    gateway.chunks.writeBarrier = CompletableFuture.completedFuture(null);
+
+    assertFinishes(() -> putOtherObject("key", new byte[100]));
+    assertThat(gateway.chunks.startedWriteCount).hasValue(16 + 1);
   }
 
   @Test
@@ -118,12 +135,7 @@ class OverloadIsolationTest {
 
   @Test
   void startsDownloadWhileLargestDocumentIsWithheld() throws IOException {
-    try (var large =
-        new GatewayFixture(
-            CHUNK_BYTES,
-            128 << 20,
-            null,
-            new GatewayLimits(100, 100, Duration.ofHours(1), Duration.ofHours(1)))) {
+    try (var large = new GatewayFixture(CHUNK_BYTES, 128 << 20, null, LIMITS)) {
       large.putObject("saved", CONTENT);
       await().until(() -> large.store.getReservedBytes() == 0);
       try (var _ =
@@ -142,9 +154,8 @@ class OverloadIsolationTest {
 
   @Test
   void servesOthersWhileCopyWaitsForTheMemoryOfASlowClient() throws IOException {
-    var limits = new GatewayLimits(100, 100, Duration.ofHours(1), Duration.ofHours(1));
     byte[] content = createContent(CHUNK_BYTES / 4);
-    try (var small = new GatewayFixture(CHUNK_BYTES, 9 * CHUNK_BYTES, null, limits);
+    try (var small = new GatewayFixture(CHUNK_BYTES, 9 * CHUNK_BYTES, null, LIMITS);
         var copier = small.createClientBuilder(getCredentials(OTHER_BUCKET)).build()) {
       copier.putObject(
           request -> request.bucket(OTHER_BUCKET).key("source"),
@@ -234,12 +245,15 @@ class OverloadIsolationTest {
     assertFinishes(() -> putOtherObject("key", CONTENT));
   }
 
-  private void startSlowDownloads() {
-    IntStream.range(0, 8).forEach(index -> gateway.putObject("key-" + index, CONTENT));
-    gateway.chunks.readBarrier = barrier;
-    startBlockedRequests(8, index -> gateway.getContent("key-" + index));
-    await().until(() -> gateway.chunks.startedReadCount.get() > 2);
-    gateway.chunks.readBarrier = CompletableFuture.completedFuture(null);
+  /** Their chunks stay slow when a preempted download fetches them again. */
+  private void startSlowDownloads(GatewayFixture target) {
+    long previousChunkId = target.chunks.lastChunkId.get();
+    IntStream.range(0, 8).forEach(index -> target.putObject("key-" + index, CONTENT));
+    target.chunks.readBarrierFilter = chunkId -> chunkId > previousChunkId;
+    target.chunks.readBarrier = barrier;
+    startBlockedRequests(
+        target, 8, index -> assertThat(target.getContent("key-" + index)).isEqualTo(CONTENT));
+    await().until(() -> target.chunks.startedReadCount.get() > 2);
   }
 
   private void blockCalls(Predicate<Object> filter) {
@@ -253,9 +267,13 @@ class OverloadIsolationTest {
   }
 
   private void startBlockedRequests(int count, IntConsumer sender) {
+    startBlockedRequests(gateway, count, sender);
+  }
+
+  private void startBlockedRequests(GatewayFixture target, int count, IntConsumer sender) {
     IntStream.range(0, count)
         .forEach(index -> blockedRequests.add(startRequest(() -> sender.accept(index))));
-    var activeRequests = gateway.metrics.get("wimbrel.gateway.active.requests").gauge();
+    var activeRequests = target.metrics.get("wimbrel.gateway.active.requests").gauge();
     await()
         .atMost(TIMEOUT)
         .during(Duration.ofMillis(300))

@@ -43,8 +43,9 @@ final class ReadOperations {
 
   private void sendCurrentVersion(Exchange exchange) throws IOException {
     // A part's offset is unknown until the object's attributes arrive.
+    Optional<RangeHeader> header = RangeHeader.parseHeader(exchange.request().getHeader("range"));
     ByteRange expectedRange =
-        RangeHeader.parseHeader(exchange.request().getHeader("range"))
+        header
             .map(RangeHeader::estimateRange)
             .orElse(
                 exchange.request().hasParameter("partNumber")
@@ -58,8 +59,9 @@ final class ReadOperations {
     }
     Optional<ByteRange> range = selectRange(exchange.request(), file);
     ByteRange bodyRange = range.orElse(new ByteRange(0, file.getSize()));
+    boolean openEnded = header.filter(RangeHeader::isOpenEnded).isPresent();
     try (ReadPipeline pipeline =
-        exchange.store().openRange(exchange.requester(), located, bodyRange)) {
+        exchange.store().openRange(exchange.requester(), located, bodyRange, openEnded)) {
       // The first chunk precedes the headers, so that its failure is still an S3 error.
       pipeline.awaitBytes();
       setObjectHeaders(exchange, file, range);

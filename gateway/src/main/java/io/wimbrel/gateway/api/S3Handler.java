@@ -3,6 +3,7 @@ package io.wimbrel.gateway.api;
 import io.grpc.StatusRuntimeException;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.wimbrel.gateway.accounting.RequestTrace;
+import io.wimbrel.gateway.admission.RequestAdmission;
 import io.wimbrel.gateway.auth.Authenticator;
 import io.wimbrel.gateway.auth.SubscriberDirectory;
 import io.wimbrel.gateway.http.ClientConnection;
@@ -47,7 +48,7 @@ public final class S3Handler extends Handler.Abstract {
   private final BucketOperations buckets;
   private final ReadOperations reads;
   private final WriteOperations writes;
-  private final RequestSlots slots;
+  private final RequestAdmission admission;
 
   /** Bounds the failed requests that wait for their bodies, which hold buffers but no slot. */
   private final Semaphore discardPermits;
@@ -65,9 +66,11 @@ public final class S3Handler extends Handler.Abstract {
     this.store = store;
     authenticator = new Authenticator(subscribers);
     authorizer = new BucketAuthorizer(subscribers);
-    slots = new RequestSlots(limits);
+    admission =
+        new RequestAdmission(
+            limits.maxRequests(), limits.maxRequestsPerSubscriber(), limits.admissionTimeout());
     discardPermits = new Semaphore(limits.maxRequests());
-    metrics = new GatewayMetrics(registry, slots::getActiveCount, store);
+    metrics = new GatewayMetrics(registry, admission::getActiveCount, store);
     this.domain = domain;
     buckets = new BucketOperations(subscribers);
     reads = new ReadOperations(metrics);
@@ -87,8 +90,7 @@ public final class S3Handler extends Handler.Abstract {
     var trace = RequestTrace.startTrace(httpRequest, requestId);
     String operationName = "unknown";
     GatewayException failure = null;
-    try {
-      slots.acquireGatewaySlot();
+    try (RequestAdmission.OpenRequest openRequest = admission.openRequest()) {
       S3Request request = S3Request.parseRequest(httpRequest, domain);
       trace.setRequest(request);
       Authenticator.Result signed =
@@ -107,13 +109,14 @@ public final class S3Handler extends Handler.Abstract {
       }
       var requester = new Requester(bucket, connection, operation == Operation.GET_OBJECT);
       try (var _ = operation.replacesData() ? bucket.startWrite() : null) {
-        admitRequest(operation, new Exchange(request, signed.body(), response, requester, store));
+        admitRequest(
+            openRequest,
+            operation,
+            new Exchange(request, signed.body(), response, requester, store));
       }
     } catch (IOException | RuntimeException e) {
       failure = translateFailure(e, requestId);
       trace.setError(failure.getError());
-    } finally {
-      slots.releaseGatewaySlot();
     }
     metrics.recordRequest(
         operationName,
@@ -127,21 +130,21 @@ public final class S3Handler extends Handler.Abstract {
     return true;
   }
 
-  private void admitRequest(Operation operation, Exchange exchange) throws IOException {
+  private void admitRequest(
+      RequestAdmission.OpenRequest openRequest, Operation operation, Exchange exchange)
+      throws IOException {
     ClientConnection connection = exchange.requester().connection();
     boolean copies = operation == Operation.COPY_OBJECT || operation == Operation.UPLOAD_PART_COPY;
     if (copies || operation == Operation.COMPLETE_MULTIPART_UPLOAD) {
       connection.setKeepAlive(exchange.response()::sendKeepAliveIfDue);
     }
-    String subscriberName = exchange.getBucket().getCaller().subscriber().getName();
-    slots.acquireBucketSlot(subscriberName, connection::awaitResult);
+    openRequest.awaitSlot(
+        exchange.requester().getSubscriberName(), exchange.requester().download(), connection);
     try (var _ =
         copies || operation == Operation.GET_OBJECT
             ? store.holdPieces(exchange.getBucket())
             : null) {
       executeOperation(operation, exchange);
-    } finally {
-      slots.releaseBucketSlot(subscriberName);
     }
   }
 

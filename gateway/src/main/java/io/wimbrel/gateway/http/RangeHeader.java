@@ -35,6 +35,10 @@ public record RangeHeader(long first, long last) {
     return Math.min(MAX_BOUND, Objects.requireNonNullElse(Longs.tryParse(digits), MAX_BOUND));
   }
 
+  public boolean isOpenEnded() {
+    return last == MAX_BOUND;
+  }
+
   /** Returns the bytes whose chunk records are worth fetching before the size is known. */
   public ByteRange estimateRange() {
     return first < 0 ? ByteRange.FIRST_BYTE : new ByteRange(first, last - first + 1);

@@ -9,9 +9,7 @@ import io.wimbrel.gateway.http.ClientConnection;
 import io.wimbrel.gateway.http.GatewayException;
 import io.wimbrel.gateway.http.PercentEncoding;
 import io.wimbrel.gateway.http.S3Error;
-import io.wimbrel.protocol.cluster.SubscriberRecords;
 import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.v1.AccessKey;
 import io.wimbrel.protocol.v1.AppendChunksRequest;
 import io.wimbrel.protocol.v1.BeginUploadRequest;
 import io.wimbrel.protocol.v1.BillingServiceGrpc;
@@ -99,22 +97,6 @@ public final class Bucket {
                     NamespaceServiceGrpc.getGetWriteEpochMethod(),
                     createShardRequest()),
             connection);
-  }
-
-  /** Opens the first bucket of subscriber, with read access. */
-  Bucket(
-      ShardCaller shards,
-      WriteEpochCache epochs,
-      Subscriber subscriber,
-      Consumer<Subscriber> unused,
-      ClientConnection connection) {
-    this(
-        shards,
-        epochs,
-        new Caller(subscriber, AccessKey.getDefaultInstance()),
-        SubscriberRecords.getFirstBucket(subscriber),
-        UnaryOperator.identity(),
-        connection);
   }
 
   /**

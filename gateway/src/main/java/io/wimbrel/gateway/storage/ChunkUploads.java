@@ -1,5 +1,6 @@
 package io.wimbrel.gateway.storage;
 
+import io.wimbrel.gateway.admission.OperationAdmission;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.transfer.ChunkWriter;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +11,10 @@ import java.util.function.Consumer;
  * have answered, so it never waits for an S3 client or a shard.
  */
 final class ChunkUploads {
+  /** The memory of such chunks would admit hundreds of them, each with a request per piece. */
+  private static final int MAX_SMALL_CHUNK_BYTES = 1 << 20;
 
+  private final OperationAdmission smallWrites = new OperationAdmission();
   private final ChunkWriter writer;
   private final MemoryBudget workingMemory;
   private final PlaintextBuffers buffers;
@@ -38,11 +42,6 @@ final class ChunkUploads {
     return chunkBytes;
   }
 
-  /** Returns how many chunks one request keeps in flight: about 32 MiB, from 2 to 32 chunks. */
-  int getPipelineDepth() {
-    return Math.clamp((32 << 20) / chunkBytes, 2, 32);
-  }
-
   /** Passes holdOwner the hold on the write's epoch, to close once the chunk is committed. */
   CompletableFuture<NewChunk> startWrite(
       Requester requester, byte[] plaintext, int length, Consumer<EpochHolds.Hold> holdOwner) {
@@ -50,15 +49,22 @@ final class ChunkUploads {
     // Both steps may wait for the shard.
     long epoch = bucket.getWriteEpoch().getEpoch();
     holdOwner.accept(epochHolds.holdEpoch(bucket.getShardId(), epoch));
-    MemoryBudget.Reservation reservation =
-        workingMemory.reserveBytes(requester, writer.estimateWriteMemoryBytes(length), false);
+    var finished = new CompletableFuture<Boolean>();
     try {
+      if (length <= MAX_SMALL_CHUNK_BYTES) {
+        smallWrites.acquireSlotUntil(
+            requester.getSubscriberName(), requester.connection(), finished);
+      }
+      long memoryBytes = writer.estimateWriteMemoryBytes(length);
+      requester
+          .connection()
+          .awaitResult(workingMemory.reserveBytesUntil(requester, memoryBytes, finished));
       CompletableFuture<NewChunk> transfer =
           writer.writeChunk(bucket.getShardId(), epoch, plaintext, length);
-      var _ = transfer.whenComplete((_, _) -> reservation.close());
+      var _ = transfer.whenComplete((_, _) -> finished.complete(true));
       return transfer;
     } catch (RuntimeException e) {
-      reservation.close();
+      finished.complete(false);
       throw e;
     }
   }

@@ -1,5 +1,6 @@
 package io.wimbrel.gateway.storage;
 
+import io.wimbrel.gateway.admission.FairQueue;
 import io.wimbrel.gateway.http.ClientConnection;
 import io.wimbrel.gateway.http.S3Error;
 import java.time.Duration;
@@ -13,16 +14,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds buffer memory and shares it among subscribers. The subscriber that holds least is served
- * first, and equal ones take turns. Its started requests precede its new ones, each in arrival
- * order. A reservation larger than the budget takes all of it, so any chunk size makes progress.
+ * Bounds buffer memory, and shares it among subscribers through a {@link FairQueue}. Waiters
+ * reclaim the memory of requests that stall, for a client or for hosts. A reservation larger than
+ * the budget takes all of it, so any chunk size makes progress.
  *
  * <p>While the first waiter needs memory that slow clients must yield, other subscribers' requests
  * may use the free memory (backfilling). That ends once only backfilled memory is in its way.
@@ -42,6 +42,18 @@ public final class MemoryBudget {
 
   /** A subscriber that holds at most this fraction of the budget holds little. */
   private static final int SMALL_HOLDER_DIVISOR = 64;
+
+  /** After this many stall timeouts a preempted waiter counts as new, so that it cannot starve. */
+  private static final int PREEMPTED_WAIT_TIMEOUTS = 6;
+
+  /** The order of one subscriber's waiters. */
+  private enum Rank {
+    STARTED,
+    NEW,
+    PREEMPTED
+  }
+
+  private record Owner(Group group, String subscriberName) {}
 
   /** Whose progress releases the memory. */
   enum Holder {
@@ -68,7 +80,6 @@ public final class MemoryBudget {
 
   private static final class Group {
     final BacklogLimit backlogLimit;
-    final Map<String, Long> reservedBytesByBucket = new HashMap<>();
     long reservedBytes;
     long backfilledBytes;
 
@@ -85,6 +96,7 @@ public final class MemoryBudget {
   public final class Reservation implements AutoCloseable {
     private final Requester requester;
     private final Group group;
+    private final Owner owner;
     private final long bytes;
     private final boolean started;
 
@@ -93,8 +105,8 @@ public final class MemoryBudget {
 
     private final CompletableFuture<Boolean> granted = new CompletableFuture<>();
 
-    /** The subscriber's position among the waiting ones of the group. Guarded by the budget. */
-    private long turnNumber;
+    /** Guarded by the budget. */
+    private Rank rank;
 
     /** It was granted before a waiter that did not fit. Guarded by the budget. */
     private boolean backfilled;
@@ -110,6 +122,8 @@ public final class MemoryBudget {
               && requester.connection().getTotalWaitedNanos()
                   >= requester.connection().getStallTimeout().toNanos();
       group = getGroup(requester);
+      owner = new Owner(group, requester.getSubscriberName());
+      rank = requester.isPreempted() ? Rank.PREEMPTED : started ? Rank.STARTED : Rank.NEW;
       this.bytes = Math.min(bytes, capacityBytes);
     }
 
@@ -152,17 +166,12 @@ public final class MemoryBudget {
   private final @Nullable Grouping grouping;
   private final Holder holder;
   private final Duration waitTimeout;
-  private final Set<Reservation> waiters = new LinkedHashSet<>();
+  private final FairQueue<Owner, Reservation> queue = new FairQueue<>();
   private final Set<Reservation> reservations = new LinkedHashSet<>();
   private final Map<Object, Group> groupsByKey = new HashMap<>();
   private final Group defaultGroup = new Group(BacklogLimit.createUnlimited());
-  private final Comparator<Reservation> waiterOrder =
-      Comparator.comparingLong(this::getSubscriberBytes)
-          .thenComparingLong(waiter -> waiter.turnNumber)
-          .thenComparing(waiter -> !waiter.started);
   private long reservedBytes;
   private long backfilledBytes;
-  private long turnCount;
 
   MemoryBudget(long capacityBytes, Holder holder, Duration waitTimeout) {
     this(capacityBytes, holder, waitTimeout, null);
@@ -217,18 +226,25 @@ public final class MemoryBudget {
         bytes + " bytes of gateway_memory_mib are not available");
   }
 
-  /** Reserves memory for optional work, if nothing waits and half of the budget then stays free. */
+  /** Reserves memory for optional work, if nothing waits and {@link #hasSpareBytes} holds. */
   synchronized @Nullable Reservation tryReserveSpareBytes(Requester requester, long bytes) {
-    var reservation = new Reservation(requester, bytes, false);
-    return waiters.isEmpty() && tryGrantMemory(reservation, capacityBytes / 2) ? reservation : null;
+    return queue.getWaiterCount() == 0 && hasSpareBytes(requester, bytes)
+        ? tryReserveBytes(requester, bytes)
+        : null;
   }
 
-  /** Returns whether optional work of bytes would leave a quarter of its group's limit unused. */
+  /**
+   * Returns whether optional work of bytes would leave a quarter of its group's limit unused.
+   * Beside other subscribers, the requester's must also keep to its share of the rest.
+   */
   synchronized boolean hasSpareBytes(Requester requester, long bytes) {
     Group group = getGroup(requester);
-    return group.reservedBytes + bytes
-            <= computeGroupLimitBytes(group, group.reservedBytes + getFreeBytes(), false) / 4 * 3
-        && waiters.stream().noneMatch(waiter -> waiter.group == group);
+    long limitBytes = computeGroupLimitBytes(group, group.reservedBytes + getFreeBytes(), false);
+    long spareBytes = limitBytes / 4 * 3 - group.reservedBytes - bytes;
+    long heldBytes = queue.getHeldAmount(new Owner(group, requester.getSubscriberName()));
+    return spareBytes >= 0
+        && (heldBytes == group.reservedBytes || heldBytes <= SHARE_FACTOR * spareBytes)
+        && streamWaiters().noneMatch(waiter -> waiter.group == group);
   }
 
   /** Reserves bytes if they are free and within the subscriber's share. */
@@ -256,22 +272,17 @@ public final class MemoryBudget {
 
   private Reservation requestMemory(Reservation reservation) {
     synchronized (this) {
-      if ((isSmall(reservation) || waiters.isEmpty())
+      if ((isSmall(reservation) || queue.getWaiterCount() == 0)
           && fitsGroup(reservation)
           && tryGrantMemory(reservation, capacityBytes)) {
         reservation.granted.complete(true);
         return reservation;
       }
-      reservation.turnNumber =
-          streamSubscriberWaiters(reservation)
-              .mapToLong(waiter -> waiter.turnNumber)
-              .findFirst()
-              .orElseGet(() -> ++turnCount);
-      waiters.add(reservation);
+      queue.addWaiter(reservation.owner, reservation);
     }
     notifyWaiters();
-    if (holder == Holder.CLIENT) {
-      scheduleCheck(reservation, System.nanoTime() + waitTimeout.toNanos());
+    if (holder == Holder.CLIENT || reservation.requester.download()) {
+      scheduleCheck(reservation, System.nanoTime());
     }
     return reservation;
   }
@@ -324,8 +335,9 @@ public final class MemoryBudget {
     if (reservedBytes + reservation.bytes > limitBytes || !fitsShare(reservation)) {
       return false;
     }
-    waiters.remove(reservation);
+    queue.recordGrant(reservation.owner, reservation, reservation.bytes);
     reservations.add(reservation);
+    reservation.requester.recordProgress();
     addReservedBytes(reservation, reservation.bytes);
     return true;
   }
@@ -336,7 +348,7 @@ public final class MemoryBudget {
    */
   private synchronized boolean hasWaiterBelow(Reservation reservation) {
     long heldBytes = getSubscriberBytes(reservation);
-    return waiters.stream()
+    return streamWaiters()
         .filter(waiter -> mayDelay(reservation, waiter))
         .anyMatch(waiter ->
             waiter.group.holdsOnlyBackfilledBytes()
@@ -349,24 +361,28 @@ public final class MemoryBudget {
   }
 
   private void reclaimStalledMemory(Reservation waiter) {
-    for (Reservation reservation : listRevocableReservations(waiter)) {
-      if (reservation.requester.connection().reclaimMemoryIfStalled()) {
-        return;
-      }
+    boolean reclaimed =
+        holder == Holder.CLIENT
+            && listRevocableReservations(waiter).stream()
+                .anyMatch(held -> held.requester.connection().reclaimMemoryIfStalled());
+    if (!reclaimed) {
+      var _ = listPreemptibleRequests(waiter).stream().anyMatch(Requester::preemptIfStalled);
     }
   }
 
-  private void scheduleCheck(Reservation waiter, long deadlineNanos) {
+  private void scheduleCheck(Reservation waiter, long startNanos) {
     CompletableFuture.delayedExecutor(STALL_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)
-        .execute(() -> checkWaiter(waiter, deadlineNanos));
+        .execute(() -> checkWaiter(waiter, startNanos));
   }
 
-  private void checkWaiter(Reservation waiter, long deadlineNanos) {
+  private void checkWaiter(Reservation waiter, long startNanos) {
     if (waiter.granted.isDone()) {
       return;
     }
-    if (waiter.started || System.nanoTime() - deadlineNanos < 0) {
-      scheduleCheck(waiter, deadlineNanos);
+    long waitedNanos = System.nanoTime() - startNanos;
+    if (holder == Holder.CLUSTER || waiter.started || waitedNanos < waitTimeout.toNanos()) {
+      scheduleCheck(waiter, startNanos);
+      promoteIfDue(waiter, waitedNanos);
       reclaimStalledMemory(waiter);
     } else if (waiter.granted.completeExceptionally(
         S3Error.SLOW_DOWN.createException(
@@ -376,11 +392,41 @@ public final class MemoryBudget {
     }
   }
 
-  /** A subscriber cannot reclaim memory from one that holds less. */
+  private synchronized void promoteIfDue(Reservation waiter, long waitedNanos) {
+    if (waiter.rank == Rank.PREEMPTED
+        && waitedNanos / PREEMPTED_WAIT_TIMEOUTS
+            > waiter.requester.connection().getStallTimeout().toNanos()) {
+      waiter.rank = Rank.NEW;
+    }
+  }
+
   private synchronized List<Reservation> listRevocableReservations(Reservation waiter) {
-    return reservations.stream()
-        .filter(reservation -> mayDelay(reservation, waiter))
-        .filter(reservation -> getSubscriberBytes(reservation) >= getSubscriberBytes(waiter))
+    return reservations.stream().filter(held -> mayRevoke(held, waiter)).toList();
+  }
+
+  /** A subscriber cannot reclaim memory from one that holds less. */
+  private boolean mayRevoke(Reservation reservation, Reservation waiter) {
+    return mayDelay(reservation, waiter)
+        && getSubscriberBytes(reservation) >= getSubscriberBytes(waiter);
+  }
+
+  /**
+   * Returns the newer half of the group's requests, newest first. Links serve the oldest transfer
+   * first, so a preemption discards few bytes, and the older half ensures progress.
+   */
+  private synchronized List<Requester> listPreemptibleRequests(Reservation waiter) {
+    if (waiter.rank == Rank.PREEMPTED || !waiter.requester.download()) {
+      return List.of();
+    }
+    List<Requester> requesters =
+        reservations.stream()
+            .filter(held -> held.group == waiter.group && mayRevoke(held, waiter))
+            .map(held -> held.requester)
+            .distinct()
+            .toList();
+    return requesters.reversed().stream()
+        .limit(requesters.size() / 2)
+        .filter(requester -> requester != waiter.requester)
         .toList();
   }
 
@@ -393,26 +439,22 @@ public final class MemoryBudget {
 
   /** Only a group's first waiter has a claim, so that smaller ones cannot starve it. */
   private synchronized @Nullable Reservation grantNextWaiter() {
-    Map<Group, Reservation> candidatesByGroup = new LinkedHashMap<>();
-    for (Reservation waiter : waiters) {
-      if (fitsShare(waiter)) {
-        candidatesByGroup.merge(waiter.group, waiter, BinaryOperator.minBy(waiterOrder));
-      }
+    if (queue.getWaiterCount() == 0) {
+      return null;
     }
+    Map<Group, Reservation> candidatesByGroup = new LinkedHashMap<>();
+    streamWaiters()
+        .filter(this::fitsShare)
+        .forEach(waiter -> candidatesByGroup.putIfAbsent(waiter.group, waiter));
     Reservation next =
         candidatesByGroup.values().stream()
             .filter(this::fitsGroupAsFirstWaiter)
-            .min(waiterOrder)
+            .findFirst()
             .orElse(null);
     if (holder == Holder.CLIENT && (next == null || next.bytes > getFreeBytes())) {
       next = chooseBackfill(candidatesByGroup.values());
     }
-    if (next == null || !tryGrantMemory(next, capacityBytes)) {
-      return null;
-    }
-    turnCount++;
-    streamSubscriberWaiters(next).forEach(waiter -> waiter.turnNumber = turnCount);
-    return next;
+    return next != null && tryGrantMemory(next, capacityBytes) ? next : null;
   }
 
   /**
@@ -421,7 +463,7 @@ public final class MemoryBudget {
    */
   private @Nullable Reservation chooseBackfill(Collection<Reservation> candidates) {
     Reservation chosen =
-        waiters.stream()
+        streamWaiters()
             .filter(
                 waiter -> waiter.bytes <= getFreeBytes() && fitsShare(waiter) && fitsGroup(waiter))
             .filter(waiter -> !waiter.slowClient)
@@ -434,7 +476,7 @@ public final class MemoryBudget {
                     .filter(candidate ->
                         candidate.bytes > getFreeBytes() || !fitsGroupAsFirstWaiter(candidate))
                     .allMatch(candidate -> mayOvertake(waiter, candidate)))
-            .min(waiterOrder)
+            .findFirst()
             .orElse(null);
     if (chosen != null) {
       chosen.backfilled = true;
@@ -446,16 +488,15 @@ public final class MemoryBudget {
   private boolean mayOvertake(Reservation waiter, Reservation blocked) {
     long freeBytes = getFreeBytes() + backfilledBytes;
     long groupBytes = blocked.group.reservedBytes - blocked.group.backfilledBytes;
-    return !waiter.requester.bucket().getName().equals(blocked.requester.bucket().getName())
+    return !waiter.owner.subscriberName().equals(blocked.owner.subscriberName())
         && (blocked.bytes > freeBytes || !fitsGroup(blocked, groupBytes, freeBytes));
   }
 
-  private Stream<Reservation> streamSubscriberWaiters(Reservation reservation) {
-    String bucketName = reservation.requester.bucket().getName();
-    return waiters.stream()
-        .filter(waiter ->
-            waiter.group == reservation.group
-                && waiter.requester.bucket().getName().equals(bucketName));
+  /** Returns the waiters in service order. */
+  private Stream<Reservation> streamWaiters() {
+    return queue
+        .streamQueues()
+        .flatMap(waiters -> waiters.stream().sorted(Comparator.comparing(waiter -> waiter.rank)));
   }
 
   private boolean fitsShare(Reservation reservation) {
@@ -467,15 +508,17 @@ public final class MemoryBudget {
   }
 
   private long getSubscriberBytes(Reservation reservation) {
-    return reservation.group.reservedBytesByBucket.getOrDefault(
-        reservation.requester.bucket().getName(), 0L);
+    return queue.getHeldAmount(reservation.owner);
   }
 
   private synchronized void releaseMemory(Reservation reservation) {
-    waiters.remove(reservation);
+    queue.removeWaiter(reservation.owner, reservation);
     if (reservations.remove(reservation)) {
+      queue.recordRelease(reservation.owner, reservation.bytes);
       addReservedBytes(reservation, -reservation.bytes);
-      reservation.group.backlogLimit.recordFinishedBytes(reservation.bytes);
+      if (!reservation.requester.isPreempted()) {
+        reservation.group.backlogLimit.recordFinishedBytes(reservation.bytes);
+      }
     }
   }
 
@@ -486,8 +529,5 @@ public final class MemoryBudget {
       backfilledBytes += bytes;
       reservation.group.backfilledBytes += bytes;
     }
-    String bucketName = reservation.requester.bucket().getName();
-    reservation.group.reservedBytesByBucket.merge(bucketName, bytes, Long::sum);
-    reservation.group.reservedBytesByBucket.remove(bucketName, 0L);
   }
 }

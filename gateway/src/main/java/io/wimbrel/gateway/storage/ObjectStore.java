@@ -23,7 +23,7 @@ public final class ObjectStore {
 
   private static final long COPY_BUFFER_CHUNKS = 2;
 
-  /** The working memory of two full prefetch windows, which an idle gateway starts at once. */
+  /** The working memory of two initial read windows, which an idle gateway starts at once. */
   private static final long MIN_BACKLOG_CHUNKS = 32;
 
   private static final long MIN_BACKLOG_BYTES = 64 << 20;
@@ -140,8 +140,10 @@ public final class ObjectStore {
         ChunkLocator.estimateFirstPageChunks(expectedRange.length(), chunkBytes));
   }
 
-  public ReadPipeline openRange(Requester requester, GetFileResponse file, ByteRange range) {
-    return openPipeline(requester, file, range, clientMemory);
+  /** openEnded tells that the client has asked for a range without naming its end. */
+  public ReadPipeline openRange(
+      Requester requester, GetFileResponse file, ByteRange range, boolean openEnded) {
+    return openPipeline(requester, file, range, openEnded, clientMemory);
   }
 
   /** Returns once payload is verified, stored and committed to target. */
@@ -166,6 +168,7 @@ public final class ObjectStore {
                 new Requester(source.bucket(), requester.connection(), false),
                 source.file(),
                 source.range(),
+                /* openEnded= */ false,
                 createCopyBudget(bytesPerDirection));
         var payload =
             new CopyPayload(
@@ -179,9 +182,13 @@ public final class ObjectStore {
   }
 
   private ReadPipeline openPipeline(
-      Requester requester, GetFileResponse file, ByteRange range, MemoryBudget budget) {
+      Requester requester,
+      GetFileResponse file,
+      ByteRange range,
+      boolean openEnded,
+      MemoryBudget budget) {
     var locator = new ChunkLocator(pageMemory, spoolSpace, chunkBytes, requester, file, range);
-    return new ReadPipeline(readContext, budget, requester, locator, range);
+    return new ReadPipeline(readContext, budget, requester, locator, range, openEnded);
   }
 
   private MemoryBudget createCopyBudget(long bytes) {

@@ -1,6 +1,7 @@
 package io.wimbrel.gateway.storage;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.gateway.http.ByteRange;
@@ -14,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Returns a range of one version of an object, in order. It waits once for the memory of one chunk,
- * and keeps that until its end, unless a slow client has to yield it. The following chunks are
- * prefetched into spare memory.
+ * and keeps that until its end, unless it stalls or has to yield it. The following chunks of its
+ * {@link StreamWindow} are prefetched into spare memory.
  */
 public final class ReadPipeline implements ResponseBody, AutoCloseable {
   private static final int MAX_IMMEDIATE_ATTEMPTS = 3;
 
-  /** Sustains 1 Gbit/s when a chunk takes half a second. */
-  private static final int WINDOW_BYTES = 64 << 20;
+  /** Most files then take one round of requests to the hosts. */
+  private static final int INITIAL_WINDOW_BYTES = 64 << 20;
 
   /** What all reads of a gateway have in common. */
   record Context(ChunkDownloads downloads, int chunkBytes, ReadRetryPolicy retryPolicy) {}
@@ -58,6 +59,7 @@ public final class ReadPipeline implements ResponseBody, AutoCloseable {
   private final Requester requester;
   private final ChunkLocator locator;
   private final ByteRange range;
+  private final StreamWindow window;
   private final Deque<PendingRead> reads = new ArrayDeque<>();
 
   /** Covers the first element of reads. */
@@ -68,18 +70,23 @@ public final class ReadPipeline implements ResponseBody, AutoCloseable {
 
   private long position;
 
+  /** Clients often abandon an openEnded range, so its window starts at one chunk. */
   ReadPipeline(
       Context context,
       MemoryBudget budget,
       Requester requester,
       ChunkLocator locator,
-      ByteRange range) {
+      ByteRange range,
+      boolean openEnded) {
     this.context = context;
     this.budget = budget;
     this.requester = requester;
     this.locator = locator;
     this.range = range;
     position = range.offset();
+    int initialCount =
+        openEnded ? 1 : StreamWindow.countInitialChunks(INITIAL_WINDOW_BYTES, context.chunkBytes());
+    window = new StreamWindow(initialCount, context.chunkBytes(), Ticker.systemTicker());
   }
 
   @Override
@@ -105,7 +112,9 @@ public final class ReadPipeline implements ResponseBody, AutoCloseable {
     position += count;
     if (!block.hasRemaining()) {
       block = ByteBuffer.allocate(0);
-      reads.removeFirst().download.releaseReference();
+      PendingRead finished = reads.removeFirst();
+      finished.download.releaseReference();
+      window.recordMovedBytes(finished.range.length());
       if (!reads.isEmpty()) {
         promoteRead(reads.getFirst());
       } else if (getRemainingBytes() == 0) {
@@ -149,14 +158,18 @@ public final class ReadPipeline implements ResponseBody, AutoCloseable {
 
   private ByteBuffer awaitBlock() {
     Stopwatch retryTime = Stopwatch.createUnstarted();
-    for (int attempt = 1; ; attempt++) {
+    int failureCount = 0;
+    while (true) {
       try {
         startReads();
         PendingRead head = reads.getFirst();
-        byte[] plaintext = requester.connection().awaitResult(head.download.getPlaintext());
-        return ByteBuffer.wrap(plaintext, 0, (int) head.range.length());
+        byte[] plaintext = requester.awaitChunk(head.download.getPlaintext());
+        if (plaintext != null) {
+          return ByteBuffer.wrap(plaintext, 0, (int) head.range.length());
+        }
+        releaseMemory();
       } catch (TransferException e) {
-        prepareRetry(reads.getFirst(), e, attempt, retryTime);
+        prepareRetry(reads.getFirst(), e, ++failureCount, retryTime);
         reads.getFirst().restartDownload();
       } catch (StatusRuntimeException e) {
         delayRetryOrThrow(e, retryTime);
@@ -165,7 +178,7 @@ public final class ReadPipeline implements ResponseBody, AutoCloseable {
   }
 
   private void startReads() {
-    int maxReadCount = Math.clamp(WINDOW_BYTES / context.chunkBytes(), 2, 32);
+    int maxReadCount = window.getChunkCount();
     long offset = reads.isEmpty() ? position : reads.getLast().range.getEnd();
     while (offset < range.getEnd() && reads.size() < maxReadCount) {
       FileChunk chunk = locator.locateChunk(offset);
@@ -189,8 +202,8 @@ public final class ReadPipeline implements ResponseBody, AutoCloseable {
   }
 
   /**
-   * A started download waits here only after its client stalled or yielded, or for a chunk that was
-   * written with a larger piece_bytes than its predecessors.
+   * A started download waits here only after it stalled or yielded, or for a chunk that was written
+   * with a larger piece_bytes than its predecessors.
    */
   private void reserveHeadMemory(long bytes) {
     if (headMemory == null || !headMemory.coversBytes(bytes)) {

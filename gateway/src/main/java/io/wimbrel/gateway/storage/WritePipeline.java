@@ -1,5 +1,6 @@
 package io.wimbrel.gateway.storage;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.gateway.checksum.ContentDigest;
 import io.wimbrel.gateway.checksum.Payload;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WritePipeline implements AutoCloseable {
   private static final int MAX_UNCOMMITTED_CHUNKS = 256;
+  private static final int INITIAL_WINDOW_BYTES = 32 << 20;
 
   /** Hashing this many bytes costs about as much as a thread handoff. */
   private static final int MAX_INLINE_DIGEST_BYTES = 64 << 10;
@@ -45,6 +47,7 @@ final class WritePipeline implements AutoCloseable {
   private CompletableFuture<?> digestUpdated = CompletableFuture.completedFuture(null);
 
   // The following are guarded by this.
+  private final StreamWindow window;
   private final Deque<CompletableFuture<NewChunk>> writes = new ArrayDeque<>();
   private final List<NewChunk> uncommittedChunks = new ArrayList<>();
 
@@ -69,6 +72,9 @@ final class WritePipeline implements AutoCloseable {
     this.payload = payload;
     this.chunkAppender = chunkAppender;
     digest = new ContentDigest(payload.getChecksumAlgorithm());
+    int initialCount =
+        StreamWindow.countInitialChunks(INITIAL_WINDOW_BYTES, uploads.getChunkBytes());
+    window = new StreamWindow(initialCount, uploads.getChunkBytes(), Ticker.systemTicker());
   }
 
   /**
@@ -82,7 +88,7 @@ final class WritePipeline implements AutoCloseable {
     long length = payload.getLength();
     long offset = 0;
     while (offset < length) {
-      collectWrites(uploads.getPipelineDepth() - 1);
+      collectWrites(getWindowChunkCount() - 1);
       if (offset > 0) {
         payload.yieldMemoryIfNeeded(() -> collectWrites(0));
       }
@@ -140,6 +146,10 @@ final class WritePipeline implements AutoCloseable {
     return length;
   }
 
+  private synchronized int getWindowChunkCount() {
+    return window.getChunkCount();
+  }
+
   private synchronized void addEpochHold(EpochHolds.Hold hold) {
     epochHolds.add(hold);
   }
@@ -164,6 +174,7 @@ final class WritePipeline implements AutoCloseable {
     while (!writes.isEmpty() && writes.getFirst().isDone()) {
       uncommittedChunks.add(Rpcs.await(writes.getFirst()));
       writes.removeFirst();
+      window.recordMovedBytes(uncommittedChunks.getLast().getLength());
     }
   }
 

@@ -32,7 +32,7 @@ class BacklogLimitTest {
             Duration.ZERO,
             new MemoryBudget.Grouping(
                 Requester::download, 3, () -> new BacklogLimit(TRANSFER_BYTES, clock)));
-    var requester = new Requester(TestBuckets.createBucket("alice"), null, true);
+    var requester = new Requester(TestBuckets.createBucket("alice"), null, false);
     Deque<CompletableFuture<Boolean>> running = new ArrayDeque<>();
     for (int index = 0; index < 1000; index++) {
       var transfer = new CompletableFuture<Boolean>();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.wimbrel.gateway.http.ClientConnection;
-import io.wimbrel.protocol.v1.Subscriber;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,8 +29,7 @@ class MemoryBudgetTest {
     List<String> grantedNames = new ArrayList<>();
     Deque<CompletableFuture<Boolean>> running = new ArrayDeque<>();
     for (String name : List.of("a", "a", "a", "a", "b", "b", "c")) {
-      var bucket =
-          new Bucket(null, null, Subscriber.newBuilder().setName(name).build(), _ -> {}, null);
+      var bucket = TestBuckets.createBucket(name);
       var lifetime = new CompletableFuture<Boolean>();
       var _ =
           budget
@@ -81,8 +79,7 @@ class MemoryBudgetTest {
   }
 
   private Claim claimMemory(String name, boolean download, long bytes) {
-    var bucket =
-        new Bucket(null, null, Subscriber.newBuilder().setName(name).build(), _ -> {}, null);
+    var bucket = TestBuckets.createBucket(name);
     var connection = new ClientConnection(createStub(Request.class), null, Duration.ofHours(1));
     var lifetime = new CompletableFuture<Boolean>();
     return new Claim(
