@@ -133,16 +133,8 @@ public final class ClientBenchmark {
           request.accept(bucket, index);
           latencyNanos.recordValue(System.nanoTime() - invokedAtNanos);
         });
-    double requestsPerS = requestCount * 1e9 / (System.nanoTime() - startNanos);
-    return new ClientBenchmarkResult.Phase(
-        operation,
-        objectBytes,
-        requestCount,
-        requestsPerS,
-        requestsPerS * requestBytes / (1 << 20),
-        latencyNanos.getValueAtPercentile(50) / 1e6,
-        latencyNanos.getValueAtPercentile(99) / 1e6,
-        latencyNanos.getMaxValue() / 1e6);
+    return ClientBenchmarkResult.Phase.summarizeLatencies(
+        operation, objectBytes, requestBytes, latencyNanos, System.nanoTime() - startNanos);
   }
 
   private void runRequest(ObjIntConsumer<BucketClient> request, int index) {

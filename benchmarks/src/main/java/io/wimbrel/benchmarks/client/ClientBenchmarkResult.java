@@ -1,6 +1,7 @@
 package io.wimbrel.benchmarks.client;
 
 import java.util.List;
+import org.HdrHistogram.AbstractHistogram;
 
 /** The measurements; verified means that every read returned a current version's exact bytes. */
 public record ClientBenchmarkResult(
@@ -14,5 +15,23 @@ public record ClientBenchmarkResult(
       double mibPerS,
       double p50Ms,
       double p99Ms,
-      double maxMs) {}
+      double maxMs) {
+    static Phase summarizeLatencies(
+        String operation,
+        long objectBytes,
+        long requestBytes,
+        AbstractHistogram latencyNanos,
+        long elapsedNanos) {
+      double requestsPerS = latencyNanos.getTotalCount() * 1e9 / elapsedNanos;
+      return new Phase(
+          operation,
+          objectBytes,
+          Math.toIntExact(latencyNanos.getTotalCount()),
+          requestsPerS,
+          requestsPerS * requestBytes / (1 << 20),
+          latencyNanos.getValueAtPercentile(50) / 1e6,
+          latencyNanos.getValueAtPercentile(99) / 1e6,
+          latencyNanos.getMaxValue() / 1e6);
+    }
+  }
 }

@@ -3,7 +3,9 @@ package io.wimbrel.cli.bench;
 import io.wimbrel.benchmarks.client.ClientBenchmark;
 import io.wimbrel.benchmarks.client.ClientBenchmarkOptions;
 import io.wimbrel.benchmarks.client.ClientBenchmarkResult;
+import io.wimbrel.benchmarks.client.FloodBenchmark;
 import io.wimbrel.cli.option.OutputOption;
+import io.wimbrel.protocol.config.Ranges;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.testkit.cluster.BucketClient;
@@ -61,6 +63,25 @@ public final class ClientBenchCommand implements Callable<Integer> {
   private long seed = 1;
 
   @Option(
+      names = "--flood-concurrency",
+      paramLabel = "N",
+      description =
+          "Instead, time small GETs while another subscriber keeps N small PUTs in flight.")
+  private int floodConcurrency;
+
+  @Option(names = "--hosts", paramLabel = "N", description = "Hosts of the temporary cluster.")
+  private int hostCount = ClusterOptions.DEFAULT_HOST_COUNT;
+
+  @Option(names = "--host-latency-ms", paramLabel = "MS", description = "Each host's round trip.")
+  private double hostLatencyMs;
+
+  @Option(
+      names = "--host-bandwidth-mbit",
+      paramLabel = "MBIT",
+      description = "Each host's rate in each direction; 0 is unlimited.")
+  private double hostBandwidthMbit;
+
+  @Option(
       names = "--endpoint",
       paramLabel = "URL",
       description =
@@ -70,26 +91,71 @@ public final class ClientBenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var options =
-        new ClientBenchmarkOptions(sizesKib, concurrency, phaseMib, maxRequests, keyZipf, seed);
+        new ClientBenchmarkOptions(
+            sizesKib, concurrency, phaseMib, maxRequests, floodConcurrency, keyZipf, seed);
+    checkClusterOptions();
     try (var resources = new ResourceStack()) {
-      Target target = endpoint == null ? startCluster(resources) : readTarget(endpoint);
       ClientBenchmarkResult result =
-          ClientBenchmark.runBenchmark(
-              () -> createClient(target, resources), options, output::printProgress);
+          endpoint == null
+              ? measureCluster(startCluster(resources), options, resources)
+              : measureTarget(readTarget(endpoint), options, resources);
       output.printResult(result, ClientBenchCommand::formatResult);
       return result.verified() ? 0 : 1;
     }
   }
 
-  private Target startCluster(ResourceStack resources) throws IOException {
+  private void checkClusterOptions() {
+    Ranges.checkRange("--hosts", hostCount, 30, 10_000);
+    Ranges.checkRange("--host-latency-ms", hostLatencyMs, 0, 10_000);
+    Ranges.checkRange("--host-bandwidth-mbit", hostBandwidthMbit, 0, 1_000_000);
+    if (endpoint != null
+        && (floodConcurrency > 0
+            || hostCount != ClusterOptions.DEFAULT_HOST_COUNT
+            || hasEmulatedLinks())) {
+      throw new IllegalArgumentException(
+          "--flood-concurrency, --hosts, --host-latency-ms and --host-bandwidth-mbit need the temporary cluster, but --endpoint was given");
+    }
+  }
+
+  private boolean hasEmulatedLinks() {
+    return hostLatencyMs > 0 || hostBandwidthMbit > 0;
+  }
+
+  private ClientBenchmarkResult measureCluster(
+      LocalCluster cluster, ClientBenchmarkOptions options, ResourceStack resources) {
+    BucketClient bucket = cluster.getDefaultBucket();
+    var target = new Target(bucket.endpoint(), bucket.subscriber());
+    if (floodConcurrency == 0) {
+      return measureTarget(target, options, resources);
+    }
+    BucketClient flooder = cluster.getBucket(cluster.getClient().createSubscriber("flooder"));
+    return FloodBenchmark.runBenchmark(
+        createClient(target, resources), flooder, options, output::printProgress);
+  }
+
+  private ClientBenchmarkResult measureTarget(
+      Target target, ClientBenchmarkOptions options, ResourceStack resources) {
+    return ClientBenchmark.runBenchmark(
+        () -> createClient(target, resources), options, output::printProgress);
+  }
+
+  private LocalCluster startCluster(ResourceStack resources) throws IOException {
     output.printProgress("Starting a local cluster");
     Path directory = Files.createTempDirectory("wimbrel-bench-client");
     resources.addResource(() -> FileTrees.deleteTree(directory));
-    BucketClient bucket =
-        resources
-            .addResource(LocalCluster.startTemporary(directory, new ClusterOptions()))
-            .getDefaultBucket();
-    return new Target(bucket.endpoint(), bucket.subscriber());
+    var hosts =
+        ClusterOptions.createHostSpecs(hostCount).stream()
+            .map(host ->
+                host.toBuilder()
+                    .setLatencyMs(hostLatencyMs)
+                    .setBandwidthMbit(hostBandwidthMbit)
+                    .build())
+            .toList();
+    LocalCluster cluster =
+        resources.addResource(
+            LocalCluster.startTemporary(directory, new ClusterOptions().withHosts(hosts)));
+    cluster.getHosts().setShaping(hasEmulatedLinks());
+    return cluster;
   }
 
   private static Target readTarget(URI endpoint) {
