@@ -14,7 +14,7 @@ final class HealthCommand extends ClientCommand implements Runnable {
   @Parameters(
       arity = "0..1",
       paramLabel = "BUCKET[/PATH]",
-      description = "Omit it to list the worst subscribers.")
+      description = "Omit it to list the worst buckets.")
   private String path = "";
 
   @Option(names = "--limit", description = "The most children or chunks to list.")

@@ -94,9 +94,14 @@ final class TextFormat {
 
   static String formatEntries(List<HealthQuery.Entry> entries) {
     return formatTable(
-        List.of("HEALTH", "TYPE", "PATH"),
+        List.of("HEALTH", "TYPE", "PATH", "SUBSCRIBER"),
         entries,
-        entry -> List.of(entry.health(), entry.directory() ? "directory" : "file", entry.path()));
+        entry ->
+            List.of(
+                entry.health(),
+                entry.directory() ? "directory" : "file",
+                entry.path(),
+                entry.subscriber()));
   }
 
   static String formatHistogram(HealthHistogram histogram) {

@@ -95,7 +95,7 @@ public final class ExplainQuery {
         Objects.requireNonNullElse(file.waitingChunkIndex(), file.chunks().getFirst().chunkIndex());
     var request =
         ChunkIndexes.newBuilder()
-            .setShardId(access.fetchSubscriber(file.path().split("/", 2)[0]).getShardId())
+            .setShardId(access.fetchBucket(file.path().split("/", 2)[0]).getShardId())
             .addChunkIndexes(chunkIndex);
     try {
       return Rpcs.await(

@@ -5,6 +5,7 @@ import static io.wimbrel.protocol.config.Ranges.checkRange;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.grpc.Status;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.cluster.OwnedBucket;
 import io.wimbrel.protocol.config.ErasureCodeName;
 import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.v1.ChunkCode;
@@ -14,7 +15,6 @@ import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.protocol.v1.PathHealth;
 import io.wimbrel.protocol.v1.PathHealthRequest;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
-import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.protocol.v1.WorstFiles;
 import io.wimbrel.protocol.v1.WorstFilesRequest;
 import java.util.Comparator;
@@ -23,12 +23,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Drills down, worst first, from subscribers to directories, files, chunks and hosts. */
+/** Drills down, worst first, from buckets to directories, files, chunks and hosts. */
 public final class HealthQuery {
   private static final int MAX_ENTRIES = 10_000;
 
-  /** A subscriber, directory or file; path starts with the bucket. */
-  public record Entry(String path, boolean directory, int health) {}
+  /** A bucket, directory or file; path starts with the bucket, which subscriber owns. */
+  public record Entry(String path, boolean directory, int health, String subscriber) {}
 
   /**
    * One chunk of a file.
@@ -81,35 +81,33 @@ public final class HealthQuery {
     int totalPieces = access.getConfig().totalPieces();
     if (bucketPath.isEmpty()) {
       HealthCertainty certainty = HealthCertainty.fetchCertainty(access);
-      List<Entry> subscribers =
+      List<Entry> buckets =
           listWorstEntries(access, createRequest(totalPieces, limit).setSubscribersOnly(true));
       return new Result(
           "",
           true,
-          subscribers.isEmpty() ? totalPieces : subscribers.getFirst().health(),
+          buckets.isEmpty() ? totalPieces : buckets.getFirst().health(),
           certainty,
           false,
           0,
           0,
           false,
           null,
-          subscribers,
+          buckets,
           List.of());
     }
     String[] parts = bucketPath.replaceFirst("^s3://", "").split("/", 2);
-    Subscriber subscriber = access.fetchSubscriber(parts[0]);
+    OwnedBucket bucket = access.fetchBucket(parts[0]);
     var request =
         PathHealthRequest.newBuilder()
-            .setHeader(ClusterAccess.createHeader(subscriber))
+            .setHeader(ClusterAccess.createHeader(bucket))
             .setPath(parts.length > 1 ? parts[1] : "")
             .setMaxEntries(requireLimit(limit));
     HealthCertainty certainty =
-        ShardSurvey.surveyShards(access, List.of(subscriber.getShardId())).certainty();
+        ShardSurvey.surveyShards(access, List.of(bucket.getShardId())).certainty();
     PathHealth response =
         access.callShard(
-            subscriber.getShardId(),
-            ShardHealthServiceGrpc.getGetPathHealthMethod(),
-            request.build());
+            bucket.getShardId(), ShardHealthServiceGrpc.getGetPathHealthMethod(), request.build());
     if (!response.hasEntry()) {
       throw Status.NOT_FOUND
           .withDescription("'" + bucketPath + "' does not exist")
@@ -178,17 +176,13 @@ public final class HealthQuery {
     return limit;
   }
 
-  static String getBucketName(ClusterSnapshot snapshot, int subscriberId) {
-    Subscriber subscriber = snapshot.findSubscriberById(subscriberId);
-    return subscriber == null ? "(deleted subscriber " + subscriberId + ")" : subscriber.getName();
-  }
-
   private static Entry convertEntry(ClusterSnapshot snapshot, EntryHealth entry) {
-    String bucket = getBucketName(snapshot, entry.getSubscriberId());
+    var names = BucketNames.resolveNames(snapshot, entry.getSubscriberId());
     return new Entry(
-        entry.getPath().isEmpty() ? bucket : bucket + "/" + entry.getPath(),
+        entry.getPath().isEmpty() ? names.bucket() : names.bucket() + "/" + entry.getPath(),
         entry.getDirectory(),
-        entry.getHealth());
+        entry.getHealth(),
+        names.subscriber());
   }
 
   private static Chunk convertChunk(FileChunk chunk, int totalPieces) {
