@@ -20,6 +20,7 @@ import io.wimbrel.metadata.cluster.FeatureLevelUpdater;
 import io.wimbrel.metadata.cluster.HistoryRpcService;
 import io.wimbrel.metadata.cluster.HostExpiry;
 import io.wimbrel.metadata.cluster.PauseExpiry;
+import io.wimbrel.metadata.cluster.SubscriberRpcService;
 import io.wimbrel.metadata.detection.FailureDetector;
 import io.wimbrel.metadata.detection.SilenceConfirmer;
 import io.wimbrel.metadata.maintenance.Maintenance;
@@ -242,6 +243,8 @@ public final class MetadataNode implements Node {
                 backups::prepareTarget,
                 backups::recordRevocation));
     groupServices.<AutoCloseable>addResource(() -> services.removeService(service));
+    var subscriberService = addService(new SubscriberRpcService(replica, backups::writeSubscriber));
+    groupServices.<AutoCloseable>addResource(() -> services.removeService(subscriberService));
     var historyService = addService(new HistoryRpcService(replica, detector::getUsage));
     groupServices.<AutoCloseable>addResource(() -> services.removeService(historyService));
   }

@@ -175,7 +175,9 @@ public final class MetadataRestore {
         }
         replay.saveSeeds(reachedTime);
       }
-      finishSeeds(keys);
+      finishSeeds(
+          keys,
+          Math.max(manifest.getStartVersion(), plan == null ? 0 : plan.end().getCompleteVersion()));
       return Optional.of(
           new Result(
               backup,
@@ -223,11 +225,11 @@ public final class MetadataRestore {
     return keys;
   }
 
-  private void finishSeeds(List<KeyRecords> keys) throws IOException {
+  private void finishSeeds(List<KeyRecords> keys, long completeVersion) throws IOException {
     // Parsing concatenated messages would keep only the last counters.
     var content = new ByteArrayOutputStream();
     for (KeyRecords records : keys) {
-      records.writeDelimitedTo(content);
+      records.toBuilder().setCompleteVersion(completeVersion).build().writeDelimitedTo(content);
     }
     DurableFiles.writeFile(getSeedKeysFile(staging), content.toByteArray());
     long issuedIndex = keys.stream().mapToLong(KeyRecords::getLogIndex).max().orElseThrow();
