@@ -1,5 +1,9 @@
 package io.wimbrel.gateway.auth;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import io.wimbrel.gateway.http.S3Error;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.cluster.OwnedBucket;
@@ -13,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +36,13 @@ public final class ClusterSubscriberDirectory implements SubscriberDirectory {
 
   private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(4);
 
+  /** Each creation of a bucket consumes an id, and each deletion leaves a row in its shard. */
+  static final int MAX_CREATIONS_PER_MINUTE = 1000;
+
+  private final LoadingCache<Integer, AtomicInteger> creationCounts =
+      CacheBuilder.newBuilder()
+          .expireAfterWrite(Duration.ofMinutes(1))
+          .build(CacheLoader.from(() -> new AtomicInteger()));
   private final Supplier<ClusterSnapshot> snapshot;
   private final Supplier<Duration> snapshotAge;
   private final Supplier<CompletableFuture<?>> refresher;
@@ -74,6 +86,9 @@ public final class ClusterSubscriberDirectory implements SubscriberDirectory {
 
   @Override
   public Subscriber commitChange(SubscriberChange change) {
+    if (change.hasCreateBucket()) {
+      countCreation(change.getSubscriberId());
+    }
     Subscriber changed = Rpcs.await(changeSender.apply(change));
     if (snapshot.get().getVersion() < changed.getVersion()) {
       Rpcs.await(refresher.get());
@@ -87,6 +102,13 @@ public final class ClusterSubscriberDirectory implements SubscriberDirectory {
         scheduleRefresh()
             .handle((_, failure) -> failure == null)
             .completeOnTimeout(false, READINESS_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
+  }
+
+  private void countCreation(int subscriberId) {
+    if (creationCounts.getUnchecked(subscriberId).incrementAndGet() > MAX_CREATIONS_PER_MINUTE) {
+      throw S3Error.SLOW_DOWN.createException(
+          "a subscriber may create at most " + MAX_CREATIONS_PER_MINUTE + " buckets per minute");
+    }
   }
 
   private <T> Optional<T> findRecord(Function<ClusterSnapshot, @Nullable T> lookup) {

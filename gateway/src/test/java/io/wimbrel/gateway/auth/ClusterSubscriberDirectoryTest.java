@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.grpc.Status;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.security.Secrets;
+import io.wimbrel.protocol.v1.BucketRecord;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.protocol.v1.SubscriberChange;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -39,6 +41,21 @@ class ClusterSubscriberDirectoryTest {
 
     assertThatThrownBy(() -> directory.findByAccessKey(subscriber.getAccessKeyId()))
         .hasMessageContaining("UNAVAILABLE");
+  }
+
+  @Test
+  void limitsBucketCreationsOfEachSubscriber() {
+    var directory =
+        new ClusterSubscriberDirectory(
+            () -> snapshot, null, null, _ -> CompletableFuture.completedFuture(subscriber));
+    var creation = SubscriberChange.newBuilder().setCreateBucket(BucketRecord.getDefaultInstance());
+    for (int count = 0; count < ClusterSubscriberDirectory.MAX_CREATIONS_PER_MINUTE; count++) {
+      directory.commitChange(creation.setSubscriberId(1).build());
+    }
+
+    assertThatThrownBy(() -> directory.commitChange(creation.setSubscriberId(1).build()))
+        .hasMessageContaining("buckets per minute");
+    assertThat(directory.commitChange(creation.setSubscriberId(2).build())).isEqualTo(subscriber);
   }
 
   @Test
