@@ -12,12 +12,14 @@ import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.security.Credentials;
+import io.wimbrel.protocol.security.ProvisioningToken;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -89,7 +91,10 @@ public final class AdminHandler implements HttpHandler {
   private Response createResponse(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getRawPath();
     String asset = findAsset(path);
-    if (!exchange.getRequestMethod().equals("GET")) {
+    String method = exchange.getRequestMethod();
+    boolean provisioning = ProvisioningRequest.isProvisioning(method, path);
+    String token = getToken(exchange);
+    if (!method.equals("GET") && !provisioning) {
       return createError(405, "the method must be GET");
     } else if (asset != null) {
       String contentType =
@@ -102,12 +107,21 @@ public final class AdminHandler implements HttpHandler {
           Resources.toString(Resources.getResource(asset), StandardCharsets.UTF_8));
     } else if (path.equals("/-/ready")) {
       return checkReadiness();
-    } else if (!isAuthorized(exchange)) {
+    }
+    boolean adminToken = context.credentials().isAdminToken(token);
+    if (!(adminToken && method.equals("GET"))
+        && !ProvisioningToken.isValid(Path.of(context.config().credentialsDirectory()), token)) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+      String tokenFile =
+          method.equals("GET") ? Credentials.ADMIN_TOKEN_FILE : ProvisioningToken.TOKEN_FILE;
       return createError(
-          401, "send the content of " + Credentials.ADMIN_TOKEN_FILE + " as a bearer token");
+          adminToken ? 403 : 401, "send the content of " + tokenFile + " as a bearer token");
     }
     try {
+      if (provisioning) {
+        return createResult(
+            new ProvisioningRequest(access, method, path, exchange.getRequestBody()).runRequest());
+      }
       return switch (path) {
         case "/metrics" -> new Response(200, PROMETHEUS_TEXT, context.metrics().scrape());
         case "/metrics/cluster" ->
@@ -130,6 +144,8 @@ public final class AdminHandler implements HttpHandler {
           switch (status.getCode()) {
             case INVALID_ARGUMENT -> 400;
             case NOT_FOUND -> 404;
+            case ALREADY_EXISTS, ABORTED, OUT_OF_RANGE -> 409;
+            case FAILED_PRECONDITION -> provisioning ? 409 : 500;
             case UNAVAILABLE -> 503;
             default -> 500;
           };
@@ -162,12 +178,11 @@ public final class AdminHandler implements HttpHandler {
                     : new Response(503, TEXT, "the cluster group has no reachable leader\n")));
   }
 
-  private boolean isAuthorized(HttpExchange exchange) {
+  private static String getToken(HttpExchange exchange) {
     String header =
         Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
     String scheme = "Bearer ";
-    return header.startsWith(scheme)
-        && context.credentials().isAdminToken(header.substring(scheme.length()));
+    return header.startsWith(scheme) ? header.substring(scheme.length()) : "";
   }
 
   private static Response createResult(Object result) {

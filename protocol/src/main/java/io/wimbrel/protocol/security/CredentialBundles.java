@@ -76,6 +76,9 @@ public final class CredentialBundles {
         }
         credentials.writeAdminTokenDigest(outputDirectory);
         credentials.getRevocations().saveFile(outputDirectory);
+        if (role == Role.GATEWAY) {
+          ProvisioningToken.writeDigest(directory, outputDirectory);
+        }
       }
       PemFiles.writeCertificates(getIssuedFile(name), List.of(tls.getCertificate()));
       tls.writeFiles(outputDirectory);
