@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,6 +34,7 @@ class FailureDomainsIT {
 
   @AutoClose private final LocalCluster cluster;
   private final Path hostList;
+  private final NumberedFiles files;
 
   FailureDomainsIT(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
     hostList = directory.resolve("import.csv");
@@ -48,9 +48,8 @@ class FailureDomainsIT {
                 .withProcessCount(Role.SCHEDULER, 1)
                 .withProcessCount(Role.WORKER, 1)
                 .withConfig("piece_bytes", PIECE_BYTES));
-    IntStream.range(0, FILE_COUNT)
-        .forEach(
-            index -> cluster.getDefaultBucket().putObject("file-" + index, createContent(index)));
+    files = new NumberedFiles(cluster, 10 * PIECE_BYTES);
+    IntStream.range(0, FILE_COUNT).forEach(files::uploadFile);
   }
 
   @Test
@@ -131,12 +130,6 @@ class FailureDomainsIT {
         .toList();
   }
 
-  private static byte[] createContent(int fileIndex) {
-    byte[] content = new byte[10 * PIECE_BYTES];
-    new Random(fileIndex).nextBytes(content);
-    return content;
-  }
-
   private List<HostRecord> listHosts() {
     return cluster.getClient().refreshSnapshot().getHosts();
   }
@@ -163,10 +156,7 @@ class FailureDomainsIT {
 
   private void checkFiles() {
     assertThat(queryJson("fsck").get("mismatch_count").asInt()).isZero();
-    for (int index = 0; index < FILE_COUNT; index++) {
-      assertThat(cluster.getDefaultBucket().getObject("file-" + index))
-          .isEqualTo(createContent(index));
-    }
+    files.assertContents(FILE_COUNT);
   }
 
   private JsonNode queryJson(Object... arguments) {

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.chunk.SpareIndexes;
-import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.testkit.cluster.ClusterOptions;
-import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.cluster.NodeSpec;
 import io.wimbrel.testkit.hosts.v1.HostFault;
 import io.wimbrel.testkit.util.Waits;
@@ -21,14 +19,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.node.ObjectNode;
 
 /** One chunk of each code goes through repair, a restore, audits, a drain and collection. */
-class MixedCodesIT {
+class MixedCodesIT extends ReedSolomonClusterBase {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final String REED_SOLOMON_KEY = "reed_solomon";
   private static final String PRODUCT_MATRIX_KEY = "product_matrix";
@@ -39,20 +35,8 @@ class MixedCodesIT {
           PRODUCT_MATRIX_KEY,
           Secrets.generateBytes(3_000_002));
 
-  private final Path backupDirectory;
-  @AutoClose private final LocalCluster cluster;
-
   MixedCodesIT(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-    backupDirectory = directory.resolve("backups");
-    var options =
-        new ClusterOptions()
-            .withShortLifetime()
-            .withHostCount(80)
-            .withConfig("erasure_code", "reed_solomon")
-            .withConfig("repair_threshold", 29);
-    List.of(Role.METADATA, Role.SCHEDULER, Role.WORKER, Role.GATEWAY)
-        .forEach(role -> options.withProcessCount(role, 1));
-    cluster = LocalCluster.startTemporary(directory.resolve("cluster"), options);
+    super(directory, new ClusterOptions().withHostCount(80).withConfig("repair_threshold", 29));
   }
 
   @Test
@@ -98,8 +82,7 @@ class MixedCodesIT {
 
   private void storeFiles() {
     cluster.getDefaultBucket().putObject(REED_SOLOMON_KEY, CONTENTS.get(REED_SOLOMON_KEY));
-    Path configFile = cluster.getLayout().getConfigFile();
-    Json.writeFile(configFile, Json.readFile(configFile, ObjectNode.class).without("erasure_code"));
+    configureDefaultCode();
     List<NodeSpec> gateways = cluster.getProcesses().listNodes(Role.GATEWAY);
     cluster.getProcesses().stopNodes(gateways);
     cluster.getProcesses().startNodes(gateways);
@@ -191,9 +174,5 @@ class MixedCodesIT {
         "both chunks " + description,
         TIMEOUT,
         () -> CONTENTS.keySet().stream().map(this::getChunk).allMatch(condition));
-  }
-
-  private void runCommand(Object... arguments) {
-    CommandResult.runOnCluster(cluster, arguments).assertSuccess();
   }
 }

@@ -13,7 +13,6 @@ import io.wimbrel.testkit.hosts.v1.HostSpec;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -30,6 +29,7 @@ class RebalancingIT {
   private static final int NEW_FILE_COUNT = 20;
 
   @AutoClose private final LocalCluster cluster;
+  private final NumberedFiles files;
   private int fileCount;
 
   RebalancingIT(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
@@ -43,6 +43,7 @@ class RebalancingIT {
                 .withProcessCount(Role.SCHEDULER, 1)
                 .withProcessCount(Role.WORKER, 1)
                 .withConfig("piece_bytes", PIECE_BYTES));
+    files = new NumberedFiles(cluster, 10 * PIECE_BYTES);
   }
 
   @Test
@@ -73,10 +74,7 @@ class RebalancingIT {
     cluster
         .getHosts()
         .injectFault(newHosts.stream().map(LocalHost::hostId).toList(), HostFault.Action.WIPE);
-    for (int index = 0; index < fileCount; index++) {
-      assertThat(cluster.getDefaultBucket().getObject("file-" + index))
-          .isEqualTo(createContent(index));
-    }
+    files.assertContents(fileCount);
   }
 
   private static List<HostSpec> createHosts(
@@ -90,14 +88,8 @@ class RebalancingIT {
         .toList();
   }
 
-  private static byte[] createContent(int fileIndex) {
-    byte[] content = new byte[10 * PIECE_BYTES];
-    new Random(fileIndex).nextBytes(content);
-    return content;
-  }
-
   private void uploadFile() {
-    cluster.getDefaultBucket().putObject("file-" + fileCount, createContent(fileCount));
+    files.uploadFile(fileCount);
     fileCount++;
   }
 

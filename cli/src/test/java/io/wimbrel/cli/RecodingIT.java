@@ -2,26 +2,22 @@ package io.wimbrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.testkit.cluster.ClusterOptions;
-import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.cluster.NodeSpec;
 import io.wimbrel.testkit.util.Waits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
-class RecodingIT {
+class RecodingIT extends ReedSolomonClusterBase {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final int CHUNK_COUNT = 12;
   private static final Map<String, byte[]> CONTENTS =
@@ -31,28 +27,15 @@ class RecodingIT {
           "small",
           Secrets.generateBytes(1000));
 
-  private final Path backupDirectory;
-  @AutoClose private final LocalCluster cluster;
-
   RecodingIT(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-    backupDirectory = directory.resolve("backups");
-    var options =
-        new ClusterOptions()
-            .withShortLifetime()
-            .withHostCount(40)
-            .withConfig("erasure_code", "reed_solomon")
-            .withConfig("piece_bytes", 65_536);
-    List.of(Role.METADATA, Role.SCHEDULER, Role.WORKER, Role.GATEWAY)
-        .forEach(role -> options.withProcessCount(role, 1));
-    cluster = LocalCluster.startTemporary(directory.resolve("cluster"), options);
+    super(directory, new ClusterOptions().withHostCount(40).withConfig("piece_bytes", 65_536));
   }
 
   @Test
   void convertsAcrossCrashesAndKeepsTheOldChunksForABackup() {
     CONTENTS.forEach(cluster.getDefaultBucket()::putObject);
     runCommand("metadata", "backup", "--output-dir", backupDirectory);
-    Path configFile = cluster.getLayout().getConfigFile();
-    Json.writeFile(configFile, Json.readFile(configFile, ObjectNode.class).without("erasure_code"));
+    configureDefaultCode();
     assertThat(fetchProgress().get("state").asString()).isEqualTo("stopped");
     assertThat(fetchProgress().get("remaining_chunks").asInt()).isEqualTo(CHUNK_COUNT);
 
@@ -101,9 +84,5 @@ class RecodingIT {
 
   private JsonNode fetchProgress() {
     return CommandResult.runOnCluster(cluster, "repair", "recode", "status", "--json").parseJson();
-  }
-
-  private void runCommand(Object... arguments) {
-    CommandResult.runOnCluster(cluster, arguments).assertSuccess();
   }
 }

@@ -3,11 +3,13 @@ package io.wimbrel.metadata.maintenance.inventory;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Suppliers;
 import io.grpc.Status;
+import io.wimbrel.metadata.maintenance.context.HostDeadline;
 import io.wimbrel.metadata.maintenance.context.InventorySlots;
 import io.wimbrel.metadata.maintenance.context.MaintenanceContext;
 import io.wimbrel.metadata.maintenance.inventory.ReconciliationSchedule.Outcome;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
@@ -175,6 +177,21 @@ public final class InventoryPass {
   /** Returns an epoch below which the shard accepts no piece. */
   long getCommittedFence() {
     return committedFence.get();
+  }
+
+  /** Returns those of entries that host would trash at fenceEpoch, and changes nothing. */
+  List<InventoryEntry> selectFencedPieces(
+      HostRecord host, List<InventoryEntry> entries, long fenceEpoch, HostDeadline deadline) {
+    return deadline.awaitResponse(
+        context
+            .client()
+            .trashPieces(
+                host,
+                shard.getShardId(),
+                entries,
+                fenceEpoch,
+                /* dryRun= */ true,
+                HostReconciliation.REQUEST_TIMEOUT));
   }
 
   long computeMaxSpillBytes() {

@@ -94,17 +94,11 @@ record PieceAdoption(InventoryPass pass, HostRecord host) {
           .add(entry);
     }
     if (!uncertain.isEmpty()) {
-      var request =
-          pass.context
-              .client()
-              .trashPieces(
-                  host,
-                  pass.shard.getShardId(),
-                  List.copyOf(uncertain),
-                  pass.getCommittedFence(),
-                  true,
-                  HostReconciliation.REQUEST_TIMEOUT);
-      deadline.awaitResponse(request).stream().filter(uncertain::remove).forEach(selected::add);
+      pass
+          .selectFencedPieces(host, List.copyOf(uncertain), pass.getCommittedFence(), deadline)
+          .stream()
+          .filter(uncertain::remove)
+          .forEach(selected::add);
     }
     return selected;
   }

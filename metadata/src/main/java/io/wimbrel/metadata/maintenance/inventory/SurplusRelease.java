@@ -71,18 +71,9 @@ record SurplusRelease(
 
   /** Returns those of the references whose pieces the host would trash. */
   private List<Integer> selectFencedPieces(List<Integer> referenceIndexes) {
-    var request =
-        pass.context
-            .client()
-            .trashPieces(
-                host,
-                pass.shard.getShardId(),
-                referenceIndexes.stream().map(references::toEntry).toList(),
-                pass.options.fenceEpoch(),
-                true,
-                HostReconciliation.REQUEST_TIMEOUT);
+    List<InventoryEntry> entries = referenceIndexes.stream().map(references::toEntry).toList();
     Set<InventoryEntry> fenced =
-        deadline.awaitResponse(request).stream()
+        pass.selectFencedPieces(host, entries, pass.options.fenceEpoch(), deadline).stream()
             .map(entry -> new InventoryEntry(entry.chunkId(), entry.pieceIndex(), 0, false))
             .collect(Collectors.toSet());
     return referenceIndexes.stream()
