@@ -56,6 +56,11 @@ final class InitCommand implements Runnable {
     values.put("metadata_nodes", nodes.addresses());
     values.put("metadata_sites", nodes.sites());
     ClusterConfig config = ConfigFiles.createConfig(values);
+    if (nodes.countMachines() > 1 && !overrides.containsKey("backup_directory")) {
+      throw new IllegalArgumentException(
+          "metadata nodes on %d machines need a backup target that all of them share; pass --set backup_directory=DIR or s3://BUCKET/PREFIX"
+              .formatted(nodes.countMachines()));
+    }
     Path configFile = outputDirectory.resolve("wimbrel.json");
     if (DurableFiles.exists(configFile)) {
       throw new IllegalArgumentException(

@@ -1,5 +1,6 @@
 package io.wimbrel.cli;
 
+import com.google.common.net.InetAddresses;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.Sites;
 import java.util.ArrayList;
@@ -22,5 +23,14 @@ record MetadataNodes(List<Endpoint> addresses, Sites sites) {
       }
     }
     return new MetadataNodes(addresses, new Sites(sitesByNode));
+  }
+
+  /** Counts the distinct host names other than loopback addresses. It resolves no name. */
+  long countMachines() {
+    return addresses.stream()
+        .filter(node -> !(InetAddresses.isInetAddress(node.host()) && node.isLoopback()))
+        .map(Endpoint::host)
+        .distinct()
+        .count();
   }
 }

@@ -41,11 +41,20 @@ class InitCommandTest {
   }
 
   @Test
+  void requiresBackupDirectoryOnlyForSeveralMachines() {
+    runInit("--metadata-nodes", "a:1,b:1").assertFailure(2, "--set backup_directory=");
+    assertThat(directory).isEmptyDirectory();
+
+    runInit("--metadata-nodes", "127.0.0.1:1,127.0.0.2:1").assertSuccess();
+  }
+
+  @Test
   void recordsSitesOfAllNodesOrOfNone() {
     runInit("--metadata-nodes", "a:1@east,b:1").assertFailure(2, "metadata_sites must have a site");
     runInit("--metadata-nodes", "a:1@East").assertFailure(2, "the site of a:1 must have");
 
-    runInit("--metadata-nodes", "a:1@east,b:1@west").assertSuccess();
+    runInit("--metadata-nodes", "a:1@east,b:1@west", "--set", "backup_directory=/mnt/backups")
+        .assertSuccess();
 
     assertThat(ConfigFiles.readConfig(directory.resolve("wimbrel.json")).metadataSites())
         .isEqualTo(Sites.parse(Map.of("a:1", "east", "b:1", "west")));
