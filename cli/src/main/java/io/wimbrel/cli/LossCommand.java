@@ -1,16 +1,9 @@
 package io.wimbrel.cli;
 
-import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.admin.query.LossExport;
 import io.wimbrel.admin.query.LossQuery;
 import io.wimbrel.admin.query.UnavailableFileQuery;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.io.Writer;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -52,7 +45,13 @@ final class LossCommand extends ClientCommand implements Runnable {
       if (paged) {
         throw new IllegalArgumentException("--csv writes every row; omit --after and --limit");
       }
-      cluster.runAction(access -> writeCsv(access, target));
+      cluster.runAction(access ->
+          CsvFile.writeExport(
+              target,
+              () ->
+                  files
+                      ? LossExport.exportFiles(access, subscriber)
+                      : LossExport.exportSubscribers(access)));
       output.printMessage("Wrote " + target + ".");
     } else if (files) {
       int pageLimit = limit == null ? DEFAULT_LIMIT : limit;
@@ -67,33 +66,6 @@ final class LossCommand extends ClientCommand implements Runnable {
               TextFormat.formatWarning(report.certainty())
                   + TextFormat.formatMissingWrites(report.missingWrites())
                   + formatReport(report));
-    }
-  }
-
-  /** A failed export leaves no file under the name of a complete one. */
-  private void writeCsv(ClusterAccess access, Path target) {
-    if (Files.exists(target) && !Files.isRegularFile(target, LinkOption.NOFOLLOW_LINKS)) {
-      throw new IllegalArgumentException("--csv must name a regular file, but was " + target);
-    }
-    if (!Files.isDirectory(target.toAbsolutePath().resolveSibling("."))) {
-      throw new IllegalArgumentException(
-          "--csv must be in an existing directory, but was " + target);
-    }
-    Path partial = Path.of(target + ".partial");
-    try {
-      try (Writer writer = Files.newBufferedWriter(partial)) {
-        LossExport export =
-            files
-                ? LossExport.exportFiles(access, subscriber)
-                : LossExport.exportSubscribers(access);
-        export.writeRows(writer);
-        writer.flush();
-        Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
-      } finally {
-        Files.deleteIfExists(partial);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write --csv " + target + ": " + e, e);
     }
   }
 

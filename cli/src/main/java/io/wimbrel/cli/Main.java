@@ -40,6 +40,7 @@ import picocli.CommandLine.Command;
       IncidentsCommand.class,
       ActionsCommand.class,
       CapacityCommand.class,
+      BillingCommand.class,
       FsckCommand.class,
       SimulateCommand.class,
       GcCommand.class,

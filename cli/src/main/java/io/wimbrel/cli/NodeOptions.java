@@ -41,7 +41,7 @@ final class NodeOptions {
   @Option(
       names = "--data-dir",
       paramLabel = "DIR",
-      description = "A metadata node's data. Other roles store nothing.")
+      description = "A metadata node's data, or a gateway's access log.")
   private @Nullable Path dataDirectory;
 
   @Option(

@@ -55,7 +55,10 @@ final class SubscriberCommand {
         row -> formatRows(List.of(row)));
   }
 
-  @Command(name = "usage", description = "Count each subscriber's saved files and their bytes.")
+  @Command(
+      name = "usage",
+      description =
+          "Count each subscriber's files and bytes. Old versions and the bytes of open uploads count too.")
   void listUsage(@Mixin ConfigOption cluster, @Mixin OutputOption output) {
     output.printResult(
         cluster.runQuery(LossQuery::listUsage),

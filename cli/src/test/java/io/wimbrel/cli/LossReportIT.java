@@ -8,8 +8,6 @@ import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.hosts.v1.HostFault;
 import io.wimbrel.testkit.util.Waits;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,13 +103,7 @@ class LossReportIT {
   }
 
   private HttpResponse<String> sendRequest(String path) throws Exception {
-    String token = cluster.getClient().getContext().credentials().getAdminToken();
-    var request =
-        HttpRequest.newBuilder(cluster.getAdminUri().resolve("/api/v1/" + path))
-            .header("Authorization", "Bearer " + token);
-    try (var client = HttpClient.newHttpClient()) {
-      return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
-    }
+    return AdminRequests.sendRequest(cluster, path);
   }
 
   private JsonNode queryJson(String command) {

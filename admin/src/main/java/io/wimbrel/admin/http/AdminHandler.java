@@ -6,7 +6,7 @@ import com.sun.net.httpserver.HttpHandler;
 import io.grpc.Status;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.wimbrel.admin.query.ClusterAccess;
-import io.wimbrel.admin.query.LossExport;
+import io.wimbrel.admin.query.Export;
 import io.wimbrel.admin.query.StatusQuery;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.context.NodeContext;
@@ -45,8 +45,7 @@ public final class AdminHandler implements HttpHandler {
           "/uplot.css", CHART_LIBRARY + "uPlot.min.css");
 
   /** An export, if present, replaces body. */
-  private record Response(
-      int status, String contentType, String body, @Nullable LossExport export) {
+  private record Response(int status, String contentType, String body, @Nullable Export export) {
     Response(int status, String contentType, String body) {
       this(status, contentType, body, null);
     }
@@ -71,7 +70,7 @@ public final class AdminHandler implements HttpHandler {
     headers.set("X-Content-Type-Options", "nosniff");
     headers.set("Referrer-Policy", "no-referrer");
     headers.set("Cache-Control", "no-store");
-    LossExport export = response.export();
+    Export export = response.export();
     if (export == null) {
       byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
       exchange.sendResponseHeaders(response.status(), body.length);
@@ -81,7 +80,7 @@ public final class AdminHandler implements HttpHandler {
       var writer =
           new BufferedWriter(
               new OutputStreamWriter(exchange.getResponseBody(), StandardCharsets.UTF_8));
-      export.writeRows(writer);
+      export.writer().writeRows(writer);
       writer.flush();
     }
     // After an exception the server drops the connection; closing would mark the body as complete.
@@ -186,8 +185,8 @@ public final class AdminHandler implements HttpHandler {
   }
 
   private static Response createResult(Object result) {
-    return result instanceof LossExport export
-        ? new Response(200, "text/csv", "", export)
+    return result instanceof Export export
+        ? new Response(200, export.contentType(), "", export)
         : createJson(200, result);
   }
 

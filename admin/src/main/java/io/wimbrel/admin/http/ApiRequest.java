@@ -1,6 +1,9 @@
 package io.wimbrel.admin.http;
 
 import io.grpc.Status;
+import io.wimbrel.admin.query.BillingPeriod;
+import io.wimbrel.admin.query.BillingQuery;
+import io.wimbrel.admin.query.BillingReport;
 import io.wimbrel.admin.query.CapacityQuery;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.admin.query.ExplainQuery;
@@ -41,6 +44,10 @@ record ApiRequest(ClusterAccess access, Map<String, List<String>> parameters) {
       case "/api/v1/loss/files.csv" -> LossExport.exportFiles(access, getText("subscriber"));
       case "/api/v1/loss/subscribers.csv" -> LossExport.exportSubscribers(access);
       case "/api/v1/subscribers" -> LossQuery.listUsage(access);
+      case "/api/v1/billing/subscribers" -> fetchSubscriberBilling().exportJson();
+      case "/api/v1/billing/subscribers.csv" -> fetchSubscriberBilling().exportCsv();
+      case "/api/v1/billing/hosts" -> fetchHostBilling().exportJson();
+      case "/api/v1/billing/hosts.csv" -> fetchHostBilling().exportCsv();
       case "/api/v1/explain" -> ExplainQuery.explainPath(access, getText("path"));
       case "/api/v1/impact" -> ImpactQuery.computeImpact(access, getHostIds(), getDomains());
       case "/api/v1/hosts" ->
@@ -61,6 +68,18 @@ record ApiRequest(ClusterAccess access, Map<String, List<String>> parameters) {
       default ->
           throw Status.NOT_FOUND.withDescription("unknown path " + path).asRuntimeException();
     };
+  }
+
+  private BillingReport fetchSubscriberBilling() {
+    return BillingQuery.listSubscribers(access, getPeriod(), getText("subscriber"));
+  }
+
+  private BillingReport fetchHostBilling() {
+    return BillingQuery.listHosts(access, getPeriod(), getInteger("host", 0), getText("provider"));
+  }
+
+  private BillingPeriod getPeriod() {
+    return BillingPeriod.parsePeriod(getText("from"), getText("to"), getBoolean("total"));
   }
 
   private static Map<String, Integer> describeThresholds(ClusterConfig config) {

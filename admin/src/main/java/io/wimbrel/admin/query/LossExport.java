@@ -2,18 +2,16 @@ package io.wimbrel.admin.query;
 
 import static org.apache.commons.csv.CSVFormat.RFC4180;
 
-import java.io.IOException;
-
 /**
- * A part of the loss report as CSV, whose first query has succeeded. Every text cell starts with a
- * bucket name, so a spreadsheet evaluates no subscriber's key as a formula.
+ * Exports parts of the loss report as CSV. Every text cell starts with a bucket name, so a
+ * spreadsheet evaluates no subscriber's key as a formula.
  */
-public interface LossExport {
-  void writeRows(Appendable output) throws IOException;
+public final class LossExport {
+  private LossExport() {}
 
-  static LossExport exportSubscribers(ClusterAccess access) {
+  public static Export exportSubscribers(ClusterAccess access) {
     LossQuery.Report report = LossQuery.fetchReport(access);
-    return output -> {
+    return Export.ofCsv(output -> {
       RFC4180.printRecord(
           output, "subscriber", "files", "bytes", "unavailable_files", "unavailable_bytes");
       for (LossQuery.Usage row : report.subscribers()) {
@@ -25,15 +23,15 @@ public interface LossExport {
             row.unavailableFiles(),
             row.unavailableBytes());
       }
-    };
+    });
   }
 
   /** Exports all unavailable files, or those of a nonempty subscriberName, one page at a time. */
-  static LossExport exportFiles(ClusterAccess access, String subscriberName) {
+  public static Export exportFiles(ClusterAccess access, String subscriberName) {
     int limit = UnavailableFileQuery.MAX_PAGE_FILES;
     UnavailableFileQuery.Page firstPage =
         UnavailableFileQuery.fetchPage(access, subscriberName, "", limit);
-    return output -> {
+    return Export.ofCsv(output -> {
       RFC4180.printRecord(output, "subscriber", "path", "bytes", "health", "undecodable");
       for (var page = firstPage;
           ;
@@ -46,6 +44,6 @@ public interface LossExport {
           return;
         }
       }
-    };
+    });
   }
 }

@@ -2,10 +2,15 @@ package io.wimbrel.admin.query;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.rpc.MetadataClient;
+import io.wimbrel.protocol.v1.BillingServiceGrpc;
 import io.wimbrel.protocol.v1.FileTotals;
 import io.wimbrel.protocol.v1.FileTotalsRequest;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
+import io.wimbrel.protocol.v1.StoredBytes;
+import io.wimbrel.protocol.v1.StoredBytesRequest;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.protocol.v1.SubscriberTotals;
 import java.time.Duration;
@@ -25,10 +30,12 @@ public final class LossQuery {
   private static final int SAMPLE_CHUNKS = 50_000;
   private static final int MAX_RANKED_HOSTS = 20;
 
-  /** One subscriber's saved files. */
+  /** One subscriber's saved files and versions. Its bytes include those of open uploads. */
   public record StoredFiles(String name, long files, long bytes) {}
 
-  /** As StoredFiles, with the losses. The bytes of an unavailable file count in full. */
+  /**
+   * One subscriber's saved files and its losses. The bytes of an unavailable file count in full.
+   */
   public record Usage(
       String name, long files, long bytes, long unavailableFiles, long unavailableBytes) {}
 
@@ -110,10 +117,43 @@ public final class LossQuery {
   /** Lists every subscriber, by descending bytes. */
   public static List<StoredFiles> listUsage(ClusterAccess access) {
     List<FileTotals> shards = fetchTotals(access, FileTotalsRequest.newBuilder());
-    return streamUsage(access.fetchSnapshot(), indexByBucket(shards).values())
-        .sorted(Comparator.comparingLong(Usage::bytes).reversed().thenComparing(Usage::name))
-        .map(usage -> new StoredFiles(usage.name(), usage.files(), usage.bytes()))
+    ClusterSnapshot snapshot = access.fetchSnapshot();
+    Map<String, Long> storedBytesByName = fetchStoredBytes(access, snapshot);
+    // Stored bytes are unknown below level 4, and omit the old files that a shard is still
+    // counting.
+    return streamUsage(snapshot, indexByBucket(shards).values())
+        .map(usage ->
+            new StoredFiles(
+                usage.name(),
+                usage.files(),
+                Math.max(usage.bytes(), storedBytesByName.getOrDefault(usage.name(), 0L))))
+        .sorted(
+            Comparator.comparingLong(StoredFiles::bytes)
+                .reversed()
+                .thenComparing(StoredFiles::name))
         .toList();
+  }
+
+  private static Map<String, Long> fetchStoredBytes(
+      ClusterAccess access, ClusterSnapshot snapshot) {
+    Map<String, Long> bytesByName = new HashMap<>();
+    if (snapshot.getFeatureLevel() >= FeatureLevels.LEVEL_4) {
+      for (StoredBytes shard :
+          access.callAllShards(
+              BillingServiceGrpc.getGetStoredBytesMethod(),
+              shardId -> StoredBytesRequest.newBuilder().setShardId(shardId).build(),
+              MetadataClient.DEFAULT_TIMEOUT)) {
+        shard
+            .getBytesBySubscriberIdMap()
+            .forEach((subscriberId, byteCount) -> {
+              Subscriber subscriber = snapshot.findSubscriberById(subscriberId);
+              if (subscriber != null) {
+                bytesByName.put(subscriber.getName(), byteCount);
+              }
+            });
+      }
+    }
+    return bytesByName;
   }
 
   private static List<FileTotals> fetchTotals(

@@ -1,6 +1,7 @@
 package io.wimbrel.cli.option;
 
 import io.wimbrel.protocol.config.Json;
+import java.io.PrintWriter;
 import java.util.Map;
 import java.util.function.Function;
 import picocli.CommandLine.Model.CommandSpec;
@@ -16,13 +17,20 @@ public final class OutputOption {
   private CommandSpec command = CommandSpec.create();
 
   public <T> void printResult(T result, Function<T, String> formatter) {
-    command
-        .commandLine()
-        .getOut()
+    getWriter()
         .println(
             json
                 ? Json.MAPPER.writeValueAsString(result)
                 : formatter.apply(result).stripTrailing());
+  }
+
+  public boolean isJson() {
+    return json;
+  }
+
+  /** Returns standard output, for a result that is too large for {@link #printResult}. */
+  public PrintWriter getWriter() {
+    return command.commandLine().getOut();
   }
 
   public void printMessage(String message) {
