@@ -89,7 +89,7 @@ def enforce_limits(_, workload):
     require_error("MetadataTooLarge", client.put_object, **request, Metadata={"a": "x" * 2048})
     require_error("EntityTooLarge", client.put_object, **request, ContentLength=(5 << 30) + 1)
     require_error("NotImplemented", client.put_object, **request, Tagging="a=b")
-    require_error("NotImplemented", client.delete_object, **request, IfMatch="*")
+    require_error("PreconditionFailed", client.delete_object, **request, IfMatch='"other"')
     keys = [{"Key": request["Key"]}] * 1001
     require_error("MalformedXML", client.delete_objects, Bucket=workload.bucket, Delete={"Objects": keys})
     upload = request | {"UploadId": client.create_multipart_upload(**request)["UploadId"]}

@@ -33,11 +33,12 @@ class ApiSurfaceTest {
   private static final String CHECKSUMS =
       "|Checksum(Algorithm|CRC32|CRC32C|CRC64NVME|SHA1|SHA256|SHA512)";
   private static final String METADATA =
-      "|Content(Type|Encoding|Language|Disposition)|CacheControl|Expires|Metadata";
+      "|Content(Type|Encoding|Language|Disposition)|CacheControl|Expires|Metadata|ObjectLock.*";
   private static final String WRITE_CONDITIONS = "|If(None)?Match";
   private static final String LISTING = "|Prefix|Delimiter|EncodingType";
   private static final String READ =
-      "If(None)?Match|If(Unm|M)odifiedSince|Range|PartNumber|Response.*";
+      "If(None)?Match|If(Unm|M)odifiedSince|Range|PartNumber|Response.*|VersionId";
+  private static final String BODY_CHECKSUMS = "ContentMD5|ChecksumAlgorithm";
 
   /** For each implemented operation, the pattern of the fields that it implements. */
   private static final Map<String, String> SUPPORTED_FIELDS =
@@ -45,23 +46,34 @@ class ApiSurfaceTest {
           Map.entry("listBuckets", "Prefix|MaxBuckets|ContinuationToken"),
           Map.entry("getBucketLocation", ""),
           Map.entry("getBucketVersioning", ""),
+          Map.entry("putBucketVersioning", BODY_CHECKSUMS),
+          Map.entry("listObjectVersions", "KeyMarker|VersionIdMarker|MaxKeys" + LISTING),
+          Map.entry("getObjectLockConfiguration", ""),
+          Map.entry("putObjectLockConfiguration", BODY_CHECKSUMS),
+          Map.entry("getObjectRetention", "VersionId"),
+          Map.entry("putObjectRetention", BODY_CHECKSUMS + "|VersionId|BypassGovernanceRetention"),
+          Map.entry("getObjectLegalHold", "VersionId"),
+          Map.entry("putObjectLegalHold", BODY_CHECKSUMS + "|VersionId"),
+          Map.entry("getBucketLifecycleConfiguration", ""),
+          Map.entry("putBucketLifecycleConfiguration", BODY_CHECKSUMS),
+          Map.entry("deleteBucketLifecycle", ""),
           Map.entry("headBucket", ""),
-          Map.entry("createBucket", ""),
+          Map.entry("createBucket", "ObjectLockEnabledForBucket"),
           Map.entry("deleteBucket", ""),
           Map.entry("listObjects", "Marker|MaxKeys" + LISTING),
           Map.entry("listObjectsV2", "ContinuationToken|StartAfter|FetchOwner|MaxKeys" + LISTING),
           Map.entry("getObject", READ),
           Map.entry("headObject", READ),
-          Map.entry("getObjectAttributes", "ObjectAttributes|MaxParts|PartNumberMarker"),
-          Map.entry("getObjectTagging", ""),
+          Map.entry("getObjectAttributes", "ObjectAttributes|MaxParts|PartNumberMarker|VersionId"),
+          Map.entry("getObjectTagging", "VersionId"),
           Map.entry("putObject", "Content(Length|MD5)" + CHECKSUMS + METADATA + WRITE_CONDITIONS),
           Map.entry(
               "copyObject",
               "CopySource(If.*)?|MetadataDirective|ChecksumAlgorithm"
                   + METADATA
                   + WRITE_CONDITIONS),
-          Map.entry("deleteObject", ""),
-          Map.entry("deleteObjects", "ChecksumAlgorithm"),
+          Map.entry("deleteObject", "VersionId|IfMatch.*|BypassGovernanceRetention"),
+          Map.entry("deleteObjects", "ChecksumAlgorithm|BypassGovernanceRetention"),
           Map.entry("createMultipartUpload", "Checksum(Algorithm|Type)" + METADATA),
           Map.entry("uploadPart", "UploadId|PartNumber|Content(Length|MD5)" + CHECKSUMS),
           Map.entry("uploadPartCopy", "UploadId|PartNumber|CopySource(If.*|Range)?"),

@@ -358,7 +358,7 @@ class ObjectApiTest {
   }
 
   @Test
-  void refusesUnsupportedFeaturesWithoutSideEffects() {
+  void refusesUnsupportedFeaturesAndThoseOfHigherLevelWithoutSideEffects() {
     byte[] content = createContent(10);
     gateway.putObject("key", content);
 
@@ -369,6 +369,8 @@ class ObjectApiTest {
             request -> request.storageClass("GLACIER"),
             request -> request.serverSideEncryption("aws:kms"),
             request -> request.objectLockMode("COMPLIANCE"),
+            request -> request.ifMatch("*"),
+            request -> request.ifNoneMatch("other"),
             request -> request.writeOffsetBytes(10L));
     unsupportedOptions.forEach(options ->
         assertS3Error("NotImplemented", () -> gateway.putObject("key", new byte[1], options)));
@@ -380,7 +382,9 @@ class ObjectApiTest {
         () -> client.deleteObjectTagging(request -> request.bucket(BUCKET).key("key")));
     assertS3Error(
         "NotImplemented",
-        () -> client.deleteObject(request -> request.bucket(BUCKET).key("key").versionId("3")));
+        () ->
+            client.deleteObject(
+                request -> request.bucket(BUCKET).key("key").versionId("0000000000000003")));
     assertS3Error(
         "NotImplemented",
         () -> client.deleteObject(request -> request.bucket(BUCKET).key("key").ifMatch("other")));

@@ -6,6 +6,7 @@ import io.wimbrel.gateway.http.S3Error;
 import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.gateway.http.XmlWriter;
 import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.GetFileResponse;
 import java.io.IOException;
 import java.util.List;
 import org.eclipse.jetty.http.DateGenerator;
@@ -29,7 +30,9 @@ final class AttributeOperations {
       throw S3Error.INVALID_ARGUMENT.createException(
           "%s must list some of %s, but was '%s'".formatted(NAMES_HEADER, NAMES, header));
     }
-    FileInfo file = exchange.getBucket().getFile(exchange.getKey(), 0, 0).getInfo();
+    GetFileResponse version = VersionHeaders.fetchVersion(exchange);
+    VersionHeaders.setVersionId(exchange.response(), VersionHeaders.VERSION_ID, version);
+    FileInfo file = version.getInfo();
     XmlWriter document =
         XmlWriter.startDocument("GetObjectAttributesResponse")
             .addElement("ETag", names.contains("ETag") ? file.getEtag() : null);

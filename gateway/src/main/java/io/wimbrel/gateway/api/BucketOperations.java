@@ -9,14 +9,17 @@ import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.gateway.http.XmlElement;
 import io.wimbrel.gateway.http.XmlWriter;
 import io.wimbrel.gateway.storage.Bucket;
+import io.wimbrel.gateway.storage.BucketVersions;
 import io.wimbrel.gateway.storage.PageReader;
 import io.wimbrel.protocol.cluster.SubscriberRecords;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.BucketRecord;
+import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.ListUploadsRequest;
 import io.wimbrel.protocol.v1.ListUploadsResponse;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.protocol.v1.SubscriberChange;
+import io.wimbrel.protocol.v1.UpdateBucketSettingsRequest;
 import io.wimbrel.protocol.v1.UploadInfo;
 import java.io.IOException;
 import java.util.Comparator;
@@ -76,25 +79,33 @@ final class BucketOperations {
     exchange.response().sendXml(XmlWriter.startDocument("LocationConstraint"));
   }
 
-  /** An empty configuration means that versioning was never enabled. */
-  static void getVersioning(Exchange exchange) throws IOException {
-    exchange.response().sendXml(XmlWriter.startDocument("VersioningConfiguration"));
+  /** A retry after a failure between the creation and the lock enables the lock. */
+  void createBucket(Exchange exchange) throws IOException {
+    boolean withLock = LockOperations.parseFlag(exchange.request(), LockOperations.BUCKET_HEADER);
+    if (withLock) {
+      exchange.getBucket().getCaller().checkFullAccess("");
+    }
+    BucketRecord bucket = createIfAbsent(exchange);
+    if (withLock) {
+      new BucketVersions(exchange.getBucket().openSibling(bucket))
+          .updateSettings(
+              UpdateBucketSettingsRequest.newBuilder()
+                  .setCreateWithLock(Empty.getDefaultInstance()));
+    }
   }
 
-  /**
-   * Returns the new bucket. If the caller already has it, returns nothing and succeeds, as
-   * us-east-1 does, unless it is to be configured.
-   */
-  Optional<Bucket> createBucket(Exchange exchange) throws IOException {
+  /** Succeeds if the caller already has the bucket, as us-east-1 does, unless it has settings. */
+  private BucketRecord createIfAbsent(Exchange exchange) throws IOException {
     String name = exchange.request().address().bucket();
     Caller caller = exchange.getBucket().getCaller();
     Optional<XmlElement> setting = findUnsupportedSetting(exchange);
-    if (SubscriberRecords.findBucket(caller.subscriber(), name).isPresent()) {
+    Optional<BucketRecord> existing = SubscriberRecords.findBucket(caller.subscriber(), name);
+    if (existing.isPresent()) {
       if (setting.isPresent()) {
         throw S3Error.BUCKET_ALREADY_OWNED_BY_YOU.createException(
             "bucket %s exists, and %s was not applied".formatted(name, setting.get().name()));
       }
-      return Optional.empty();
+      return existing.get();
     }
     caller.checkFullAccess("");
     if (setting.isPresent()) {
@@ -108,7 +119,7 @@ final class BucketOperations {
     Subscriber changed =
         commitChange(caller, SubscriberChange.newBuilder().setCreateBucket(bucket));
     exchange.response().setHeader("Location", "/" + name);
-    return SubscriberRecords.findBucket(changed, name).map(exchange.getBucket()::openSibling);
+    return SubscriberRecords.findBucket(changed, name).orElseThrow();
   }
 
   /** Closing the bucket first keeps a concurrent upload from being lost. */

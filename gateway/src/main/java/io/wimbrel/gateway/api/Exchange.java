@@ -8,11 +8,13 @@ import io.wimbrel.gateway.http.S3Response;
 import io.wimbrel.gateway.http.XmlElement;
 import io.wimbrel.gateway.http.XmlWriter;
 import io.wimbrel.gateway.storage.Bucket;
+import io.wimbrel.gateway.storage.BucketVersions;
 import io.wimbrel.gateway.storage.MemoryBudget;
 import io.wimbrel.gateway.storage.ObjectStore;
 import io.wimbrel.gateway.storage.PageReader;
 import io.wimbrel.gateway.storage.Requester;
 import java.io.IOException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,10 @@ record Exchange(
 
   Bucket getBucket() {
     return requester.bucket();
+  }
+
+  BucketVersions getVersions() {
+    return new BucketVersions(getBucket());
   }
 
   String getKey() {
@@ -94,6 +100,19 @@ record Exchange(
       return action.apply(
           convertDocument(receiveDocument(rootName, algorithm, memory), rootName, converter));
     }
+  }
+
+  /** As {@link #readDocument}, for a body with its own checksum and an action without a result. */
+  <T> void applyDocument(String rootName, Function<XmlElement, T> converter, Consumer<T> action)
+      throws IOException {
+    readDocument(
+        rootName,
+        body.getChecksumAlgorithm(),
+        converter,
+        converted -> {
+          action.accept(converted);
+          return converted;
+        });
   }
 
   private byte[] receiveDocument(

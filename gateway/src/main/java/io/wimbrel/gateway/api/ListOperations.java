@@ -5,11 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.wimbrel.gateway.http.GatewayException;
 import io.wimbrel.gateway.http.S3Error;
 import io.wimbrel.gateway.http.S3Request;
-import io.wimbrel.gateway.http.S3Response;
 import io.wimbrel.gateway.http.XmlWriter;
 import io.wimbrel.gateway.storage.PageReader;
 import io.wimbrel.protocol.v1.FileInfo;
-import io.wimbrel.protocol.v1.ListFilesRequest;
 import io.wimbrel.protocol.v1.ListFilesResponse;
 import java.util.Arrays;
 import java.util.Base64;
@@ -63,12 +61,7 @@ final class ListOperations {
     if (listing.maxEntries() == 0) {
       return ListFilesResponse.getDefaultInstance();
     }
-    return pages.listFiles(
-        ListFilesRequest.newBuilder()
-            .setPrefix(listing.prefix())
-            .setDelimiter(listing.delimiter())
-            .setStartAfter(startAfter)
-            .setMaxEntries(listing.maxEntries()));
+    return pages.listFiles(listing.createRequest(startAfter));
   }
 
   private static XmlWriter addPage(
@@ -82,13 +75,7 @@ final class ListOperations {
         .addElement("MaxKeys", listing.maxEntries())
         .addElement("IsTruncated", page.getTruncated());
     for (FileInfo file : page.getFilesList()) {
-      document
-          .startElement("Contents")
-          .addElement("Key", listing.encodeKey(file.getKey()))
-          .addTime("LastModified", file.getModifiedAtMs())
-          .addElement("ETag", S3Response.quoteEtag(file.getEtag()))
-          .addElement("Size", file.getSize())
-          .addElement("StorageClass", "STANDARD");
+      listing.addFileElements(document.startElement("Contents"), file);
       if (includeOwner) {
         BucketOperations.addOwner(document, "Owner", exchange.getBucket());
       }

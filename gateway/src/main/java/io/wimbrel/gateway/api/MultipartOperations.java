@@ -36,7 +36,8 @@ final class MultipartOperations {
     Map<String, String> attributes = ObjectAttributes.selectMetadata(exchange.request().headers());
     Map<String, String> checksumSettings = parseChecksumSettings(exchange.request());
     attributes.putAll(checksumSettings);
-    String uploadId = exchange.getBucket().beginUpload(exchange.getKey(), attributes, true);
+    String uploadId =
+        exchange.getBucket().beginUpload(LockOperations.createFileInfo(exchange, attributes), true);
     checksumSettings.forEach(exchange.response()::setHeader);
     exchange
         .response()
@@ -83,6 +84,7 @@ final class MultipartOperations {
             null,
             PartAssembly::parseParts,
             parts -> commitParts(exchange, parts, condition));
+    VersionHeaders.setWriteHeaders(exchange.response(), file);
 
     XmlWriter document =
         startDocument("CompleteMultipartUploadResult", exchange)
@@ -100,11 +102,10 @@ final class MultipartOperations {
       UploadInfo upload = fetchDeclaredParts(exchange, declaredParts);
       List<PartInfo> parts = upload.getPartsList();
       FileInfo file = PartAssembly.createFileInfo(exchange.request(), upload, parts);
-      bucket.completeUpload(exchange.getUploadId(), parts, file, condition);
-      return file;
+      return bucket.completeUpload(exchange.getUploadId(), parts, file, condition);
     } catch (GatewayException e) {
       if (e.getError() == S3Error.NO_SUCH_UPLOAD) {
-        FileInfo current = bucket.findFile(exchange.getKey(), 0, 0).getInfo();
+        FileInfo current = bucket.findFile(exchange.getKey(), "", 0, 0).getInfo();
         if (PartAssembly.computeCompletionId(exchange.getUploadId(), declaredParts)
             .equals(current.getAttributesMap().get(ObjectAttributes.COMPLETION_ID))) {
           return current;

@@ -9,6 +9,17 @@ enum Operation {
   LIST_BUCKETS("GET", Scope.SERVICE, "", "prefix max-buckets continuation-token"),
   GET_BUCKET_LOCATION("GET", Scope.BUCKET, "location", ""),
   GET_BUCKET_VERSIONING("GET", Scope.BUCKET, "versioning", ""),
+  PUT_BUCKET_VERSIONING("PUT", Scope.BUCKET, "versioning", ""),
+  GET_LOCK_CONFIGURATION("GET", Scope.BUCKET, "object-lock", ""),
+  PUT_LOCK_CONFIGURATION("PUT", Scope.BUCKET, "object-lock", ""),
+  GET_LIFECYCLE("GET", Scope.BUCKET, "lifecycle", ""),
+  PUT_LIFECYCLE("PUT", Scope.BUCKET, "lifecycle", ""),
+  DELETE_LIFECYCLE("DELETE", Scope.BUCKET, "lifecycle", ""),
+  LIST_OBJECT_VERSIONS(
+      "GET",
+      Scope.BUCKET,
+      "versions",
+      "prefix delimiter encoding-type max-keys key-marker version-id-marker"),
   LIST_MULTIPART_UPLOADS(
       "GET",
       Scope.BUCKET,
@@ -31,12 +42,16 @@ enum Operation {
   UPLOAD_PART("PUT", Scope.OBJECT, "uploadId", "partNumber"),
   UPLOAD_PART_COPY("PUT", Scope.COPY, "uploadId", "partNumber"),
   COPY_OBJECT("PUT", Scope.COPY, "", ""),
+  GET_OBJECT_RETENTION("GET", Scope.OBJECT, "retention", "versionId"),
+  PUT_OBJECT_RETENTION("PUT", Scope.OBJECT, "retention", "versionId"),
+  GET_LEGAL_HOLD("GET", Scope.OBJECT, "legal-hold", "versionId"),
+  PUT_LEGAL_HOLD("PUT", Scope.OBJECT, "legal-hold", "versionId"),
   PUT_OBJECT("PUT", Scope.OBJECT, "", ""),
-  GET_OBJECT_TAGGING("GET", Scope.OBJECT, "tagging", ""),
-  GET_OBJECT_ATTRIBUTES("GET", Scope.OBJECT, "attributes", ""),
+  GET_OBJECT_TAGGING("GET", Scope.OBJECT, "tagging", "versionId"),
+  GET_OBJECT_ATTRIBUTES("GET", Scope.OBJECT, "attributes", "versionId"),
   GET_OBJECT("GET", Scope.OBJECT, "", Operation.READ_PARAMETERS),
   HEAD_OBJECT("HEAD", Scope.OBJECT, "", Operation.READ_PARAMETERS),
-  DELETE_OBJECT("DELETE", Scope.OBJECT, "", "");
+  DELETE_OBJECT("DELETE", Scope.OBJECT, "", "versionId");
 
   private enum Scope {
     SERVICE,
@@ -46,7 +61,7 @@ enum Operation {
   }
 
   private static final String READ_PARAMETERS =
-      "partNumber response-content-type response-content-language response-expires"
+      "versionId partNumber response-content-type response-content-language response-expires"
           + " response-cache-control response-content-disposition response-content-encoding";
   private static final Set<String> COMMON_PARAMETERS =
       Set.of(
@@ -96,7 +111,16 @@ enum Operation {
 
   boolean acceptsBody() {
     return switch (this) {
-      case PUT_OBJECT, UPLOAD_PART, COMPLETE_MULTIPART_UPLOAD, DELETE_OBJECTS, CREATE_BUCKET ->
+      case PUT_OBJECT,
+          UPLOAD_PART,
+          COMPLETE_MULTIPART_UPLOAD,
+          DELETE_OBJECTS,
+          CREATE_BUCKET,
+          PUT_BUCKET_VERSIONING,
+          PUT_LOCK_CONFIGURATION,
+          PUT_LIFECYCLE,
+          PUT_OBJECT_RETENTION,
+          PUT_LEGAL_HOLD ->
           true;
       default -> false;
     };
@@ -148,12 +172,11 @@ enum Operation {
   }
 
   private void checkParameter(String name, String value) {
-    // "null" is the version id of every object in an unversioned bucket.
+
     boolean supported =
         name.equals(selectingParameter)
             || acceptsParameter(name)
             || COMMON_PARAMETERS.contains(name)
-            || (name.equals("versionId") && value.equals("null"))
             || isPresignedChecksumMode(name, value);
     if (!supported) {
       throw S3Error.NOT_IMPLEMENTED.createException(

@@ -25,23 +25,24 @@ final class ReadOperations {
   }
 
   void getObject(Exchange exchange) throws IOException {
-    VersionRetry.runAttempts(exchange, this::sendCurrentVersion);
+    VersionRetry.runAttempts(exchange, this::sendVersion);
   }
 
   void headObject(Exchange exchange) {
-    FileInfo file = exchange.getBucket().getFile(exchange.getKey(), 0, 0).getInfo();
-    if (evaluatePreconditions(exchange, file)) {
-      setObjectHeaders(exchange, file, selectRange(exchange.request(), file));
+    GetFileResponse located = VersionHeaders.fetchVersion(exchange);
+    if (evaluatePreconditions(exchange, located)) {
+      setObjectHeaders(exchange, located, selectRange(exchange.request(), located.getInfo()));
     }
   }
 
   /** No object has tags, because writing them is refused. The AWS CLI asks before a large copy. */
   void getTagging(Exchange exchange) throws IOException {
-    exchange.getBucket().getFile(exchange.getKey(), 0, 0);
+    VersionHeaders.setVersionId(
+        exchange.response(), VersionHeaders.VERSION_ID, VersionHeaders.fetchVersion(exchange));
     exchange.response().sendXml(XmlWriter.startDocument("Tagging").startElement("TagSet"));
   }
 
-  private void sendCurrentVersion(Exchange exchange) throws IOException {
+  private void sendVersion(Exchange exchange) throws IOException {
     // A part's offset is unknown until the object's attributes arrive.
     Optional<RangeHeader> header = RangeHeader.parseHeader(exchange.request().getHeader("range"));
     ByteRange expectedRange =
@@ -52,9 +53,15 @@ final class ReadOperations {
                     ? ByteRange.FIRST_BYTE
                     : UNBOUNDED_RANGE);
     GetFileResponse located =
-        exchange.store().locateObject(exchange.getBucket(), exchange.getKey(), expectedRange);
+        exchange
+            .store()
+            .locateObject(
+                exchange.getBucket(),
+                exchange.getKey(),
+                VersionHeaders.parseParameter(exchange.request()),
+                expectedRange);
     FileInfo file = located.getInfo();
-    if (!evaluatePreconditions(exchange, file)) {
+    if (!evaluatePreconditions(exchange, located)) {
       return;
     }
     Optional<ByteRange> range = selectRange(exchange.request(), file);
@@ -64,19 +71,20 @@ final class ReadOperations {
         exchange.store().openRange(exchange.requester(), located, bodyRange, openEnded)) {
       // The first chunk precedes the headers, so that its failure is still an S3 error.
       pipeline.awaitBytes();
-      setObjectHeaders(exchange, file, range);
+      setObjectHeaders(exchange, located, range);
       exchange.response().sendBody(pipeline, metrics::addDownloadedBytes);
     }
   }
 
   /** Returns false after preparing a Not Modified response. */
-  private static boolean evaluatePreconditions(Exchange exchange, FileInfo file) {
+  private static boolean evaluatePreconditions(Exchange exchange, GetFileResponse located) {
+    FileInfo file = located.getInfo();
     Preconditions.checkUnchanged(exchange.request(), "", file);
     if (Preconditions.isModified(exchange.request(), "", file)) {
       return true;
     }
     exchange.response().setStatus(304);
-    setVersionHeaders(exchange.response(), file);
+    setVersionHeaders(exchange.response(), located);
     return false;
   }
 
@@ -113,9 +121,10 @@ final class ReadOperations {
   }
 
   private static void setObjectHeaders(
-      Exchange exchange, FileInfo file, Optional<ByteRange> range) {
+      Exchange exchange, GetFileResponse located, Optional<ByteRange> range) {
+    FileInfo file = located.getInfo();
     S3Response response = exchange.response();
-    setVersionHeaders(response, file);
+    setVersionHeaders(response, located);
     ObjectAttributes.setMetadataHeaders(exchange, file);
     response.setHeader("Accept-Ranges", "bytes");
     if (range.isPresent() && range.get().length() == 0) {
@@ -142,7 +151,9 @@ final class ReadOperations {
     }
   }
 
-  private static void setVersionHeaders(S3Response response, FileInfo file) {
+  private static void setVersionHeaders(S3Response response, GetFileResponse located) {
+    FileInfo file = located.getInfo();
+    VersionHeaders.setReadHeaders(response, located);
     response.setHeader("ETag", S3Response.quoteEtag(file.getEtag()));
     response.setHeader("Last-Modified", DateGenerator.formatDate(file.getModifiedAtMs()));
     response.setHeader("Content-Length", Long.toString(file.getSize()));

@@ -155,7 +155,19 @@ public final class S3Handler extends Handler.Abstract {
     switch (operation) {
       case LIST_BUCKETS -> BucketOperations.listBuckets(exchange);
       case GET_BUCKET_LOCATION -> BucketOperations.getLocation(exchange);
-      case GET_BUCKET_VERSIONING -> BucketOperations.getVersioning(exchange);
+      case GET_BUCKET_VERSIONING -> VersioningOperations.getVersioning(exchange);
+      case PUT_BUCKET_VERSIONING -> VersioningOperations.putVersioning(exchange);
+      case LIST_OBJECT_VERSIONS ->
+          exchange.sendListing(pages -> VersioningOperations.listVersions(exchange, pages));
+      case GET_LOCK_CONFIGURATION -> LockOperations.getConfiguration(exchange);
+      case PUT_LOCK_CONFIGURATION -> LockOperations.putConfiguration(exchange);
+      case GET_OBJECT_RETENTION -> LockOperations.getRetention(exchange);
+      case PUT_OBJECT_RETENTION -> LockOperations.putRetention(exchange);
+      case GET_LEGAL_HOLD -> LockOperations.getLegalHold(exchange);
+      case PUT_LEGAL_HOLD -> LockOperations.putLegalHold(exchange);
+      case GET_LIFECYCLE -> LifecycleOperations.getLifecycle(exchange);
+      case PUT_LIFECYCLE -> LifecycleOperations.putLifecycle(exchange);
+      case DELETE_LIFECYCLE -> LifecycleOperations.deleteLifecycle(exchange);
       case HEAD_BUCKET -> BucketOperations.headBucket(exchange);
       case CREATE_BUCKET -> buckets.createBucket(exchange);
       case DELETE_BUCKET -> buckets.deleteBucket(exchange);

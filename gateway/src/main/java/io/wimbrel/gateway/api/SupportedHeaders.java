@@ -40,9 +40,7 @@ final class SupportedHeaders {
           "x-amz-checksum-mode",
           Set.of("enabled"),
           "x-amz-tagging-directive",
-          Set.of("copy", "replace"),
-          "x-amz-bucket-object-lock-enabled",
-          Set.of("false"));
+          Set.of("copy", "replace"));
 
   private SupportedHeaders() {}
 
@@ -74,7 +72,19 @@ final class SupportedHeaders {
     boolean createsUpload = operation == Operation.CREATE_MULTIPART_UPLOAD;
     return switch (name) {
       case "if-match", "if-none-match" ->
-          readsObject || writesObject || operation == Operation.COMPLETE_MULTIPART_UPLOAD;
+          readsObject
+              || writesObject
+              || operation == Operation.COMPLETE_MULTIPART_UPLOAD
+              || (operation == Operation.DELETE_OBJECT && name.equals("if-match"));
+      case DeleteOperations.SIZE_HEADER, DeleteOperations.TIME_HEADER ->
+          operation == Operation.DELETE_OBJECT;
+      case LockOperations.BUCKET_HEADER -> operation == Operation.CREATE_BUCKET;
+      case LockOperations.MODE_HEADER, LockOperations.DATE_HEADER, LockOperations.HOLD_HEADER ->
+          writesObject || createsUpload;
+      case LockOperations.BYPASS_HEADER ->
+          operation == Operation.DELETE_OBJECT
+              || operation == Operation.DELETE_OBJECTS
+              || operation == Operation.PUT_OBJECT_RETENTION;
       case "if-modified-since", "if-unmodified-since", "if-range", "range" -> readsObject;
       case "x-amz-decoded-content-length", "x-amz-trailer" -> operation.acceptsBody();
       case ChecksumAlgorithm.ALGORITHM_HEADER ->

@@ -29,8 +29,10 @@ import org.jspecify.annotations.Nullable;
 /** The operations that store bytes: PutObject, UploadPart, CopyObject and UploadPartCopy. */
 final class WriteOperations {
   private static final String SOURCE_HEADER_PREFIX = "x-amz-copy-source-";
+  private static final String VERSION_QUERY = VersionHeaders.PARAMETER + "=";
 
-  private record LocatedSource(Bucket bucket, GetFileResponse file) {}
+  /** current is true if the copy is of whichever version is current. */
+  private record LocatedSource(Bucket bucket, GetFileResponse file, boolean current) {}
 
   private final BucketAuthorizer authorizer;
   private final GatewayMetrics metrics;
@@ -41,12 +43,13 @@ final class WriteOperations {
   }
 
   void putObject(Exchange exchange) throws IOException {
-    storeBody(
-        exchange,
+    ObjectTarget target =
         createObjectTarget(
             exchange,
             exchange.request().headers(),
-            Preconditions.parseWriteCondition(exchange.request())));
+            Preconditions.parseWriteCondition(exchange.request()));
+    storeBody(exchange, target);
+    VersionHeaders.setWriteHeaders(exchange.response(), target.getSavedFile());
   }
 
   void uploadPart(Exchange exchange) throws IOException {
@@ -71,10 +74,13 @@ final class WriteOperations {
     LocatedSource located = locateSource(exchange);
     GetFileResponse source = located.file();
     boolean replacesSource =
-        located.bucket().getBucketId() == exchange.getBucket().getBucketId()
+        located.current()
+            && located.bucket().getBucketId() == exchange.getBucket().getBucketId()
             && source.getInfo().getKey().equals(exchange.getKey());
     if (directive.equals("REPLACE")
         && replacesSource
+        && !source.getVersionedBucket()
+        && !LockOperations.createFileInfo(exchange, Map.of()).hasLock()
         && changesOnlyMetadata(exchange, source.getInfo())) {
       replaceMetadata(exchange, source.getInfo());
       return;
@@ -145,7 +151,11 @@ final class WriteOperations {
       throws IOException {
     StoredPayload stored =
         exchange.store().copyPayload(exchange.requester(), source, target, exchange.response());
-    sendCopyResult(exchange, rootName, stored.toFileInfo(exchange.getKey(), Map.of()));
+    if (target instanceof ObjectTarget object) {
+      VersionHeaders.setWriteHeaders(exchange.response(), object.getSavedFile());
+    }
+    VersionHeaders.setVersionId(exchange.response(), "x-amz-copy-source-version-id", source.file());
+    sendCopyResult(exchange, rootName, stored.toFileInfo(exchange.getKey()));
   }
 
   /** A copy onto its source needs the data only for a new checksum, or to commit conditionally. */
@@ -173,9 +183,8 @@ final class WriteOperations {
             .clearAttributes()
             .putAllAttributes(attributes)
             .build();
-    long modifiedAtMs = exchange.getBucket().updateAttributes(source, file);
     sendCopyResult(
-        exchange, "CopyObjectResult", file.toBuilder().setModifiedAtMs(modifiedAtMs).build());
+        exchange, "CopyObjectResult", exchange.getBucket().updateAttributes(source, file));
   }
 
   private static void sendCopyResult(Exchange exchange, String rootName, FileInfo copy)
@@ -191,10 +200,14 @@ final class WriteOperations {
   private LocatedSource locateSource(Exchange exchange) {
     S3Request request = exchange.request();
     String[] pathAndQuery = request.getHeader("x-amz-copy-source").split("\\?", 2);
-    if (pathAndQuery.length == 2 && !pathAndQuery[1].equals("versionId=null")) {
+    if (pathAndQuery.length == 2 && !pathAndQuery[1].startsWith(VERSION_QUERY)) {
       throw S3Error.NOT_IMPLEMENTED.createException(
           "x-amz-copy-source query '" + pathAndQuery[1] + "' is not supported");
     }
+    String versionId =
+        pathAndQuery.length == 1
+            ? ""
+            : VersionHeaders.checkId(pathAndQuery[1].substring(VERSION_QUERY.length()));
     ObjectAddress address = ObjectAddress.parsePath(PercentEncoding.decodePath(pathAndQuery[0]));
     if (address.key().isEmpty()) {
       throw S3Error.INVALID_ARGUMENT.createException(
@@ -204,13 +217,13 @@ final class WriteOperations {
     Bucket bucket =
         destination.openSibling(authorizer.authorizeSource(destination.getCaller(), address));
     GetFileResponse source =
-        exchange.store().locateObject(bucket, address.key(), ByteRange.FIRST_BYTE);
+        exchange.store().locateObject(bucket, address.key(), versionId, ByteRange.FIRST_BYTE);
     Preconditions.checkUnchanged(request, SOURCE_HEADER_PREFIX, source.getInfo());
     if (!Preconditions.isModified(request, SOURCE_HEADER_PREFIX, source.getInfo())) {
       throw S3Error.PRECONDITION_FAILED.createException(
           "x-amz-copy-source-if-none-match or -if-modified-since does not hold");
     }
-    return new LocatedSource(bucket, source);
+    return new LocatedSource(bucket, source, versionId.isEmpty() || !source.getVersionedBucket());
   }
 
   private static ByteRange parseSourceRange(S3Request request, long sourceSize) {
@@ -231,8 +244,7 @@ final class WriteOperations {
       Exchange exchange, Map<String, String> headers, WriteCondition condition) {
     return new ObjectTarget(
         exchange.getBucket(),
-        exchange.getKey(),
-        ObjectAttributes.selectMetadata(headers),
+        LockOperations.createFileInfo(exchange, ObjectAttributes.selectMetadata(headers)),
         condition);
   }
 

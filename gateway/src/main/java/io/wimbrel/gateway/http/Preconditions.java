@@ -8,6 +8,8 @@ import org.eclipse.jetty.http.HttpDateTime;
 
 /** Conditional request headers, with the precedence of RFC 9110. */
 public final class Preconditions {
+  private static final int MAX_ETAG_LENGTH = 128;
+
   private Preconditions() {}
 
   /** Throws PreconditionFailed unless If-Match, or else If-Unmodified-Since, holds. */
@@ -37,18 +39,31 @@ public final class Preconditions {
 
   /** Returns the condition that the shard evaluates atomically with the write. */
   public static WriteCondition parseWriteCondition(S3Request request) {
+    var condition = WriteCondition.newBuilder();
     String ifNoneMatch = request.findHeader("if-none-match");
-    if (ifNoneMatch != null && !ifNoneMatch.equals("*")) {
-      throw S3Error.NOT_IMPLEMENTED.createException(
-          "If-None-Match on a write must be *, but was " + ifNoneMatch);
+    if (ifNoneMatch != null) {
+      String etag = parseSingleEtag("If-None-Match", ifNoneMatch);
+      condition.setIfAbsent(etag.equals("*")).setIfNotEtag(etag.equals("*") ? "" : etag);
     }
     String ifMatch = request.findHeader("if-match");
-    String etag = ifMatch == null ? "" : unquoteEtag(ifMatch);
-    if (ifMatch != null && (etag.isEmpty() || etag.equals("*") || etag.contains(","))) {
-      throw S3Error.NOT_IMPLEMENTED.createException(
-          "If-Match on a write must be one ETag, but was " + ifMatch);
+    if (ifMatch != null) {
+      String etag = parseSingleEtag("If-Match", ifMatch);
+      condition.setIfPresent(etag.equals("*")).setIfEtag(etag.equals("*") ? "" : etag);
     }
-    return WriteCondition.newBuilder().setIfAbsent(ifNoneMatch != null).setIfEtag(etag).build();
+    return condition.build();
+  }
+
+  /** Returns "*" or the unquoted ETag of a write's header or element called name. */
+  public static String parseSingleEtag(String name, String value) {
+    String etag = unquoteEtag(value);
+    if (etag.isEmpty()
+        || etag.length() > MAX_ETAG_LENGTH
+        || etag.contains(",")
+        || etag.startsWith("W/")) {
+      throw S3Error.NOT_IMPLEMENTED.createException(
+          "%s on a write must be * or one strong ETag, but was %.128s".formatted(name, value));
+    }
+    return etag;
   }
 
   public static String unquoteEtag(String etag) {

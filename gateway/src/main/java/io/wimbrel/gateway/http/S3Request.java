@@ -1,5 +1,10 @@
 package io.wimbrel.gateway.http;
 
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -16,6 +21,8 @@ public record S3Request(
     ObjectAddress address,
     Map<String, String> parameters,
     Map<String, String> headers) {
+  public static final DateTimeFormatter AMZ_DATE_FORMAT =
+      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
   /**
    * Parses a request that arrived through {@link OpaqueTargetConnectionFactory}. The host
@@ -67,6 +74,18 @@ public record S3Request(
     } catch (NumberFormatException e) {
       throw S3Error.INVALID_ARGUMENT.createException(
           name + " must be an integer, but was '" + value + "'");
+    }
+  }
+
+  /** Parses the ISO 8601 value of the header or element called name. */
+  public static Instant parseTimestamp(String name, String value) {
+    try {
+      OffsetDateTime time = OffsetDateTime.parse(value.strip());
+      parseInteger("the year of " + name, Integer.toString(time.getYear()), 1970, 9999);
+      return time.toInstant();
+    } catch (DateTimeParseException e) {
+      throw S3Error.INVALID_ARGUMENT.createException(
+          "%s must be a time such as 2030-01-01T00:00:00Z, but was '%.64s'".formatted(name, value));
     }
   }
 

@@ -81,6 +81,7 @@ public final class S3Response {
         setHeader("Connection", "close");
       }
       setHeader("x-amz-request-id", requestId);
+      failure.getHeaders().forEach(this::setHeader);
       setStatus(failure.getError().getHttpStatus());
     }
     sendXml(

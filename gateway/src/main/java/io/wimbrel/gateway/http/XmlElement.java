@@ -3,6 +3,7 @@ package io.wimbrel.gateway.http;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import javax.xml.stream.XMLInputFactory;
@@ -148,6 +149,12 @@ public final class XmlElement {
     }
   }
 
+  /** As {@link #checkChildren}. Returns this element. */
+  public XmlElement checkChildNames(String... supportedNames) {
+    checkChildren(child -> List.of(supportedNames).contains(child.name));
+    return this;
+  }
+
   private GatewayException createUnsupportedException(XmlElement child) {
     return S3Error.NOT_IMPLEMENTED.createException(
         "element " + child.name + " is not supported in " + name);
@@ -158,13 +165,29 @@ public final class XmlElement {
   }
 
   /** Throws MalformedXML if childName is repeated. */
-  public Optional<String> findText(String childName) {
+  public Optional<XmlElement> findChild(String childName) {
     List<XmlElement> matches = getChildren(childName);
     if (matches.size() > 1) {
       throw S3Error.MALFORMED_XML.createException(
           "%s must contain at most one %s, but had %d".formatted(name, childName, matches.size()));
     }
-    return matches.stream().findFirst().map(XmlElement::text);
+    return matches.stream().findFirst();
+  }
+
+  public Optional<String> findText(String childName) {
+    return findChild(childName).map(XmlElement::text);
+  }
+
+  /** Returns the choice that the child's text names, or throws MalformedXML. */
+  public <T> T getChoice(String childName, Map<String, T> choices) {
+    String childText = getText(childName);
+    T choice = choices.get(childText.strip());
+    if (choice == null) {
+      throw S3Error.MALFORMED_XML.createException(
+          "%s must be one of %s, but was '%.64s'"
+              .formatted(childName, choices.keySet(), childText));
+    }
+    return choice;
   }
 
   public String getText(String childName) {

@@ -2,6 +2,7 @@ package io.wimbrel.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import java.io.StringWriter;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -65,6 +66,24 @@ public final class XmlWriter {
       return this;
     }
     return startElement(name).runAction(() -> writeText(value.toString())).endElement();
+  }
+
+  /** Adds nothing when value is 0. */
+  public XmlWriter addPositive(String name, int value) {
+    return addElement(name, value == 0 ? null : value);
+  }
+
+  /** Returns an upper bound for the escaped size of text. */
+  public static int estimateTextBytes(String text) {
+    return text.chars()
+        .map(unit -> unit >= ' ' && unit < 0x7f && "<>&".indexOf(unit) < 0 ? 1 : "&#159;".length())
+        .sum();
+  }
+
+  /** Returns the size of the document so far. */
+  public int countBytes() {
+    runAction(writer::flush);
+    return Utf8.encodedLength(text.getBuffer());
   }
 
   public XmlWriter addTime(String name, long epochMillis) {

@@ -9,13 +9,14 @@ import io.wimbrel.gateway.http.ClientConnection;
 import io.wimbrel.gateway.http.GatewayException;
 import io.wimbrel.gateway.http.PercentEncoding;
 import io.wimbrel.gateway.http.S3Error;
+import io.wimbrel.protocol.cluster.VersionIds;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.AppendChunksRequest;
 import io.wimbrel.protocol.v1.BeginUploadRequest;
 import io.wimbrel.protocol.v1.BillingServiceGrpc;
 import io.wimbrel.protocol.v1.BucketRecord;
 import io.wimbrel.protocol.v1.CompleteUploadRequest;
-import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.GetFileRequest;
 import io.wimbrel.protocol.v1.GetFileResponse;
@@ -38,18 +39,19 @@ import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.protocol.v1.WriteCondition;
 import io.wimbrel.protocol.v1.WriteEpoch;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.eclipse.jetty.http.DateGenerator;
 
 /** One bucket, as one caller uses it. Every request carries that bucket's id, and no other. */
 public final class Bucket {
+  public static final String DELETE_MARKER_HEADER = "x-amz-delete-marker";
+
   /** Exceeds the time to safety of a mass outage. A client that gives up ends the wait earlier. */
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(5);
 
@@ -146,34 +148,80 @@ public final class Bucket {
         .getBytesBySubscriberIdOrDefault(subscriberId, 0);
   }
 
+  /** A lower level is not taken from the cache, so that an upgrade takes effect at once. */
+  boolean hasLevel4() {
+    return getWriteEpoch().getFeatureLevel() >= FeatureLevels.LEVEL_4
+        || callShard(NamespaceServiceGrpc.getGetWriteEpochMethod(), createShardRequest())
+                .getFeatureLevel()
+            >= FeatureLevels.LEVEL_4;
+  }
+
+  /** Call it before sending a field of that level, which an older replica would ignore. */
+  public void requireLevel4(String features) {
+    if (!hasLevel4()) {
+      throw S3Error.NOT_IMPLEMENTED.createException(
+          features + " need feature level 4, which the cluster has not reached");
+    }
+  }
+
+  private void requireLevelOf(WriteCondition condition) {
+    if (condition.getIfPresent() || !condition.getIfNotEtag().isEmpty()) {
+      requireLevel4("writes with If-Match: * or with an ETag in If-None-Match");
+    }
+  }
+
   private ShardRequest createShardRequest() {
     return ShardRequest.newBuilder().setShardId(getShardId()).build();
   }
 
-  /** Returns a response without info when key does not exist. */
-  public GetFileResponse findFile(String key, long offset, int maxChunks) {
+  /**
+   * Returns a response without info when the version does not exist or is a delete marker. An empty
+   * versionId names the current version.
+   */
+  public GetFileResponse findFile(String key, String versionId, long offset, int maxChunks) {
+    if (!versionId.isEmpty() && !versionId.equals(VersionIds.NULL_ID)) {
+      requireLevel4("version ids");
+    }
     return callShard(
         NamespaceServiceGrpc.getGetFileMethod(),
         GetFileRequest.newBuilder()
             .setHeader(createReadHeader())
             .setKey(key)
+            .setVersionId(versionId)
             .setOffset(offset)
             .setMaxChunks(maxChunks)
             .build());
   }
 
-  /** Throws NoSuchKey when key does not exist. */
-  public GetFileResponse getFile(String key, long offset, int maxChunks) {
-    GetFileResponse file = findFile(key, offset, maxChunks);
-    if (!file.hasInfo()) {
-      throw S3Error.NO_SUCH_KEY.createException(
-          "key " + PercentEncoding.encodePath(key) + " does not exist");
+  /** As {@link #findFile}, but throws instead of returning a response without info. */
+  public GetFileResponse getFile(String key, String versionId, long offset, int maxChunks) {
+    GetFileResponse file = findFile(key, versionId, offset, maxChunks);
+    if (file.hasInfo()) {
+      return file;
     }
-    return file;
+    String name = "key " + PercentEncoding.encodePath(key);
+    GatewayException error;
+    if (versionId.isEmpty()) {
+      error = S3Error.NO_SUCH_KEY.createException(name + " does not exist");
+    } else if (file.hasDeleteMarker()) {
+      error =
+          S3Error.METHOD_NOT_ALLOWED
+              .createException("version %s of %s is a delete marker".formatted(versionId, name))
+              .addHeader(
+                  "Last-Modified",
+                  DateGenerator.formatDate(file.getDeleteMarker().getModifiedAtMs()));
+    } else {
+      error = S3Error.NO_SUCH_VERSION.createException(name + " has no version " + versionId);
+    }
+    if (file.hasDeleteMarker()) {
+      error.addHeader("x-amz-version-id", VersionIds.formatId(file.getDeleteMarker()));
+    }
+    throw error.addHeader(DELETE_MARKER_HEADER, Boolean.toString(file.hasDeleteMarker()));
   }
 
-  /** Returns the saved modification time. */
-  long putFile(NewFile file) {
+  /** Returns the info of file as it was saved. */
+  FileInfo putFile(NewFile file) {
+    requireLevelOf(file.getCondition());
     return commitFile(
         file.getInfo(),
         header -> {
@@ -185,42 +233,31 @@ public final class Bucket {
           if (!rejection.isEmpty()) {
             throw parseRejection(rejection);
           }
-          return response.getModifiedAtMsCount() == 0 ? 0 : response.getModifiedAtMs(0);
+          return response.getSavedFilesCount() > 0
+              ? response.getSavedFiles(0)
+              : FileInfo.newBuilder()
+                  .setModifiedAtMs(
+                      response.getModifiedAtMsCount() == 0 ? 0 : response.getModifiedAtMs(0))
+                  .build();
         });
   }
 
-  /** Stores the attributes of file if the key still holds source, and returns the saved time. */
-  public long updateAttributes(FileInfo source, FileInfo file) {
+  /** Stores the attributes of file if the key still holds source, and returns file as saved. */
+  public FileInfo updateAttributes(FileInfo source, FileInfo file) {
     return commitFile(
         file,
         header ->
-            callShard(
-                    NamespaceServiceGrpc.getUpdateAttributesMethod(),
-                    UpdateAttributesRequest.newBuilder()
-                        .setHeader(header)
-                        .setInfo(file)
-                        .setIfUnchanged(source)
-                        .build())
-                .getModifiedAtMs());
-  }
-
-  /** A new attempt omits the keys that are done, because another write may have followed. */
-  public void deleteFiles(List<String> keys) {
-    List<String> remainingKeys = new ArrayList<>(keys);
-    commitWrite(header -> {
-      int remainingCount =
-          callShard(
-                  NamespaceServiceGrpc.getDeleteFilesMethod(),
-                  DeleteFilesRequest.newBuilder()
-                      .setHeader(header)
-                      .addAllKeys(remainingKeys)
-                      .build())
-              .getRemainingKeyCount();
-      if (remainingCount > 0) {
-        remainingKeys.subList(0, remainingKeys.size() - remainingCount).clear();
-        throw S3Error.OPERATION_ABORTED.createException(remainingCount + " keys need a new ticket");
-      }
-    });
+            FileInfo.newBuilder()
+                .setModifiedAtMs(
+                    callShard(
+                            NamespaceServiceGrpc.getUpdateAttributesMethod(),
+                            UpdateAttributesRequest.newBuilder()
+                                .setHeader(header)
+                                .setInfo(file)
+                                .setIfUnchanged(source)
+                                .build())
+                        .getModifiedAtMs())
+                .build());
   }
 
   ListFilesResponse listFiles(ListFilesRequest.Builder request) {
@@ -234,7 +271,7 @@ public final class Bucket {
   }
 
   /** Returns the new upload's id. Ids sort by start time, the order in which S3 lists uploads. */
-  public String beginUpload(String key, Map<String, String> attributes, boolean multipart) {
+  public String beginUpload(FileInfo file, boolean multipart) {
     long nowMs = System.currentTimeMillis();
     String uploadId =
         HexFormat.of().toHexDigits(nowMs)
@@ -244,11 +281,7 @@ public final class Bucket {
             .setUploadId(uploadId)
             .setMultipart(multipart)
             .setAppendKeyId(caller.isAppendOnly() ? caller.key().getAccessKeyId() : "")
-            .setInfo(
-                FileInfo.newBuilder()
-                    .setKey(key)
-                    .setModifiedAtMs(nowMs)
-                    .putAllAttributes(attributes));
+            .setInfo(file.toBuilder().setModifiedAtMs(nowMs));
     callShard(
         NamespaceServiceGrpc.getBeginUploadMethod(),
         BeginUploadRequest.newBuilder().setHeader(createWriteHeader()).setUpload(upload).build());
@@ -286,11 +319,12 @@ public final class Bucket {
   }
 
   /**
-   * Returns the saved modification time. If an outage has left a chunk fewer than
-   * min_upload_pieces, waits until repair has restored them.
+   * Returns file as it was saved. If an outage has left a chunk fewer than min_upload_pieces, waits
+   * until repair has restored them.
    */
-  public long completeUpload(
+  public FileInfo completeUpload(
       String uploadId, List<PartInfo> parts, FileInfo file, WriteCondition condition) {
+    requireLevelOf(condition);
     long startNanos = System.nanoTime();
     for (Duration delay = MIN_COMPLETION_DELAY;
         true;
@@ -307,20 +341,19 @@ public final class Bucket {
     }
   }
 
-  private long sendCompletion(
+  private FileInfo sendCompletion(
       String uploadId, List<PartInfo> parts, FileInfo file, WriteCondition condition) {
     return commitFile(
         file,
         header ->
             callShard(
-                    NamespaceServiceGrpc.getCompleteUploadMethod(),
-                    CompleteUploadRequest.newBuilder()
-                        .setUpload(createUploadRequest(header, file.getKey(), uploadId))
-                        .addAllParts(parts)
-                        .setInfo(file)
-                        .setCondition(condition)
-                        .build())
-                .getModifiedAtMs());
+                NamespaceServiceGrpc.getCompleteUploadMethod(),
+                CompleteUploadRequest.newBuilder()
+                    .setUpload(createUploadRequest(header, file.getKey(), uploadId))
+                    .addAllParts(parts)
+                    .setInfo(file)
+                    .setCondition(condition)
+                    .build()));
   }
 
   /** Skips callerRefresher, so that a PUT that a revocation ended can remove its hidden upload. */
@@ -345,7 +378,7 @@ public final class Bucket {
     return UploadRequest.newBuilder().setHeader(header).setKey(key).setUploadId(uploadId).build();
   }
 
-  private RequestHeader.Builder createReadHeader() {
+  RequestHeader.Builder createReadHeader() {
     return RequestHeader.newBuilder().setShardId(getShardId()).setSubscriberId(getBucketId());
   }
 
@@ -375,18 +408,18 @@ public final class Bucket {
         : header;
   }
 
-  /** Returns the modification time that sender returns, or that of file if the shard sent 0. */
-  private long commitFile(FileInfo file, ToLongFunction<RequestHeader> sender) {
-    var savedAtMs = new AtomicLong();
-    commitWrite(header -> savedAtMs.set(sender.applyAsLong(header)));
-    return savedAtMs.get() == 0 ? file.getModifiedAtMs() : savedAtMs.get();
+  /** Returns file with the fields that the shard has assigned, which sender returns. */
+  private FileInfo commitFile(FileInfo file, Function<RequestHeader, FileInfo> sender) {
+    FileInfo.Builder saved = file.toBuilder();
+    commitWrite(header -> saved.mergeFrom(sender.apply(header)));
+    return saved.build();
   }
 
-  private void commitWrite(Consumer<RequestHeader> sender) {
+  void commitWrite(Consumer<RequestHeader> sender) {
     write.commitWrite(this::createWriteHeader, sender);
   }
 
-  private <Q, R> R callShard(MethodDescriptor<Q, R> method, Q request) {
+  <Q, R> R callShard(MethodDescriptor<Q, R> method, Q request) {
     try {
       return shards.callShard(getShardId(), method, request);
     } catch (StatusRuntimeException e) {
@@ -397,7 +430,7 @@ public final class Bucket {
     }
   }
 
-  private static GatewayException parseRejection(String rejection) {
+  public static GatewayException parseRejection(String rejection) {
     String[] codeAndMessage = rejection.split(": ", 2);
     return Optional.ofNullable(SHARD_ERRORS.get(codeAndMessage[0]))
         .or(() -> S3Error.findByCode(codeAndMessage[0]))

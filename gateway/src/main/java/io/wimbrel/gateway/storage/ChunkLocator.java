@@ -3,6 +3,7 @@ package io.wimbrel.gateway.storage;
 import com.google.common.base.Verify;
 import com.google.common.collect.Lists;
 import io.wimbrel.gateway.http.ByteRange;
+import io.wimbrel.protocol.cluster.VersionIds;
 import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.GetFileResponse;
@@ -122,7 +123,8 @@ final class ChunkLocator implements AutoCloseable {
   }
 
   private List<FileChunk> fetchChunks(long offset, int maxChunks) {
-    GetFileResponse response = requester.bucket().findFile(file.getKey(), offset, maxChunks);
+    GetFileResponse response =
+        requester.bucket().findFile(file.getKey(), VersionIds.formatId(file), offset, maxChunks);
     if (!response.hasInfo() || response.getInfo().getVersion() != file.getVersion()) {
       throw new VersionChangedException(file.getVersion());
     }

@@ -132,10 +132,12 @@ public final class ObjectStore {
     return epochHolds.holdDownload(bucket.getShardId());
   }
 
-  /** Returns the current version of key with its first chunk records in expectedRange. */
-  public GetFileResponse locateObject(Bucket bucket, String key, ByteRange expectedRange) {
+  /** Returns a version of key with its first chunk records in expectedRange. */
+  public GetFileResponse locateObject(
+      Bucket bucket, String key, String versionId, ByteRange expectedRange) {
     return bucket.getFile(
         key,
+        versionId,
         expectedRange.offset(),
         ChunkLocator.estimateFirstPageChunks(expectedRange.length(), chunkBytes));
   }

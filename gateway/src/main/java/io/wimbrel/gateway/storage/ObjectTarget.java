@@ -8,7 +8,6 @@ import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.NewFile;
 import io.wimbrel.protocol.v1.WriteCondition;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,16 +22,17 @@ public final class ObjectTarget implements WriteTarget {
   private static final int PART_NUMBER = 1;
 
   private final Bucket bucket;
+  private final FileInfo template;
   private final String key;
-  private final Map<String, String> attributes;
   private final WriteCondition condition;
   private @Nullable PartTarget hiddenPart;
+  private FileInfo savedFile = FileInfo.getDefaultInstance();
 
-  public ObjectTarget(
-      Bucket bucket, String key, Map<String, String> attributes, WriteCondition condition) {
+  /** template has the key, the metadata and the lock of the object. */
+  public ObjectTarget(Bucket bucket, FileInfo template, WriteCondition condition) {
     this.bucket = bucket;
-    this.key = key;
-    this.attributes = attributes;
+    this.template = template;
+    key = template.getKey();
     this.condition = condition;
   }
 
@@ -44,14 +44,28 @@ public final class ObjectTarget implements WriteTarget {
   private PartTarget openHiddenPart() {
     if (hiddenPart == null) {
       hiddenPart =
-          new PartTarget(bucket, key, bucket.beginUpload(key, Map.of(), false), PART_NUMBER);
+          new PartTarget(
+              bucket,
+              key,
+              bucket.beginUpload(template.toBuilder().clearAttributes().build(), false),
+              PART_NUMBER);
     }
     return hiddenPart;
   }
 
   @Override
   public long commitPayload(List<NewChunk> finalChunks, StoredPayload payload) {
-    FileInfo file = payload.toFileInfo(key, attributes);
+    savedFile = saveFile(finalChunks, payload);
+    return savedFile.getModifiedAtMs();
+  }
+
+  /** Returns the object as {@link #commitPayload} has saved it. */
+  public FileInfo getSavedFile() {
+    return savedFile;
+  }
+
+  private FileInfo saveFile(List<NewChunk> finalChunks, StoredPayload payload) {
+    FileInfo file = template.toBuilder().mergeFrom(payload.toFileInfo(key)).build();
     if (hiddenPart == null) {
       try {
         return bucket.putFile(

@@ -4,6 +4,8 @@ import io.wimbrel.protocol.v1.ListFilesRequest;
 import io.wimbrel.protocol.v1.ListFilesResponse;
 import io.wimbrel.protocol.v1.ListUploadsRequest;
 import io.wimbrel.protocol.v1.ListUploadsResponse;
+import io.wimbrel.protocol.v1.ListVersionsRequest;
+import io.wimbrel.protocol.v1.ListVersionsResponse;
 import io.wimbrel.protocol.v1.UploadInfo;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -42,6 +44,15 @@ public final class PageReader implements AutoCloseable {
         ENTRY_MEMORY_BYTES,
         count -> requester.bucket().listFiles(request.setMaxEntries(count)),
         ListFilesResponse::getTruncated);
+  }
+
+  public ListVersionsResponse listVersions(ListVersionsRequest.Builder request) {
+    return fetchPage(
+        SMALL_PAGE_ENTRIES,
+        request.getListing().getMaxEntries(),
+        ENTRY_MEMORY_BYTES,
+        count -> new BucketVersions(requester.bucket()).listVersions(request, count),
+        ListVersionsResponse::getTruncated);
   }
 
   public ListUploadsResponse listUploads(ListUploadsRequest.Builder request) {

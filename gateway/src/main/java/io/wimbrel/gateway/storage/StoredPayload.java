@@ -7,13 +7,12 @@ import java.util.Map;
 /** Describes a payload that is verified and on hosts; checksums are keyed by header name. */
 public record StoredPayload(
     long size, String etag, Map<String, String> checksums, long modifiedAtMs) {
-  public FileInfo toFileInfo(String key, Map<String, String> metadata) {
+  public FileInfo toFileInfo(String key) {
     return FileInfo.newBuilder()
         .setKey(key)
         .setSize(size)
         .setEtag(etag)
         .setModifiedAtMs(modifiedAtMs)
-        .putAllAttributes(metadata)
         .putAllAttributes(checksums)
         .build();
   }

@@ -59,7 +59,9 @@ final class DeleteCommands {
         FileRow marker = deleteTarget(bucket, versioning, key, options, target);
         if (target != null) {
           chunkCount += Extents.countChunks(target.getExtentsList());
-        } else if (header.hasWriteTicket() && options.getVersionId().isEmpty()) {
+        } else if (header.hasWriteTicket()
+            && versioning == Versioning.VERSIONING_OFF
+            && isOrdered(options)) {
           context.traceChange(() -> ShardChanges.describeDeletedAbsentKey(bucket.bucketId(), key));
         }
         if (marker != null) {
@@ -81,12 +83,15 @@ final class DeleteCommands {
   }
 
   /** No later write can save a version under the same id, unless that is the null id. */
+  private static boolean isOrdered(DeleteOptions options) {
+    return options.getVersionId().isEmpty() || options.getVersionId().equals(VersionIds.NULL_ID);
+  }
+
   private WriteOrderTable.Position locateDeletion(
       RequestHeader header, Versioning versioning, String key, DeleteOptions options) {
-    String versionId = options.getVersionId();
-    boolean ordered = versionId.isEmpty() || versionId.equals(VersionIds.NULL_ID);
+
     return writeOrder.locateFileWrite(
-        ordered ? header : header.toBuilder().clearWriteTicket().build(),
+        isOrdered(options) ? header : header.toBuilder().clearWriteTicket().build(),
         key,
         versioning != Versioning.VERSIONING_OFF || hasCondition(options));
   }
