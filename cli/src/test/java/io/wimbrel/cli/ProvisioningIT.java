@@ -66,6 +66,7 @@ class ProvisioningIT {
     assertApiError(409, "already exists", "POST", "", body);
     assertApiError(400, "unknown key 'quota'", "POST", "", "{'name': 'other', 'quota': 1}");
     assertApiError(400, "not JSON", "POST", "", "name=other");
+    assertApiError(400, "[read, append, full], but was '2'", "POST", "/acme/keys", "{'access': 2}");
     assertApiError(404, "does not exist", "GET", "/other", "");
 
     JsonNode batch = callApi("POST", "", "[{'name': 'other', 'quota_bytes': 5}, {'name': 'acme'}]");

@@ -2,6 +2,7 @@ package io.wimbrel.admin.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
@@ -26,6 +27,11 @@ public final class AccessKeyControl {
     FULL;
 
     private static final String PROTOBUF_PREFIX = "KEY_ACCESS_";
+
+    @JsonCreator
+    static Access parseName(String name) {
+      return EnumNames.parseName(values(), name);
+    }
 
     @JsonValue
     @Override

@@ -1,15 +1,14 @@
 package io.wimbrel.admin.control;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.base.Ascii;
-import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.protocol.cluster.OwnedBucket;
 import io.wimbrel.protocol.cluster.SubscriberRecords;
 import io.wimbrel.protocol.config.FeatureLevels;
-import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.BucketRecord;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
@@ -23,6 +22,7 @@ import io.wimbrel.protocol.v1.SubscriberState;
 import io.wimbrel.protocol.v1.SubscriberUpdate;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +41,11 @@ public final class SubscriberControl {
     SUSPENDED;
 
     private static final String PROTOBUF_PREFIX = "SUBSCRIBER_STATE_";
+
+    @JsonCreator
+    static State parseName(String name) {
+      return EnumNames.parseName(values(), name);
+    }
 
     @JsonValue
     @Override
@@ -102,8 +107,10 @@ public final class SubscriberControl {
 
   public static KeyPair createSubscriber(ClusterAccess access, NewSubscriber request) {
     requireQuotaSupport(access, List.of(request));
-    return commitAction(
-        access, "subscriber create " + request.name(), () -> commitCreation(access, request));
+    return commitConditionally(
+        access,
+        "subscriber create " + request.name(),
+        knownVersion -> commitCreation(access, request, knownVersion));
   }
 
   /**
@@ -118,11 +125,15 @@ public final class SubscriberControl {
     }
     requireQuotaSupport(access, requests);
     List<Record> results =
-        requests.stream()
-            .gather(
-                Gatherers.mapConcurrent(
-                    MAX_CONCURRENT_CREATIONS, request -> tryCreation(access, request)))
-            .toList();
+        ConditionalChanges.commitChange(
+            access,
+            knownVersion ->
+                requests.stream()
+                    .gather(
+                        Gatherers.mapConcurrent(
+                            MAX_CONCURRENT_CREATIONS,
+                            request -> tryCreation(access, request, knownVersion)))
+                    .toList());
     List<String> names =
         results.stream()
             .filter(KeyPair.class::isInstance)
@@ -135,14 +146,16 @@ public final class SubscriberControl {
   }
 
   public static KeyPair rotateKey(ClusterAccess access, String name) {
-    return commitAction(
+    return commitConditionally(
         access,
         "subscriber rotate-key " + name,
-        () ->
-            issueKeyPair(
-                access,
-                ClusterServiceGrpc.getRotateSubscriberKeyMethod(),
-                Secrets.generateSubscriber(name)));
+        knownVersion ->
+            toKeyPair(
+                access.callCluster(
+                    ClusterServiceGrpc.getRotateSubscriberKeyMethod(),
+                    Secrets.generateSubscriber(name).toBuilder()
+                        .setVersion(knownVersion)
+                        .build())));
   }
 
   public static Row updateSubscriber(ClusterAccess access, String name, Update update) {
@@ -199,14 +212,10 @@ public final class SubscriberControl {
       String command,
       SubscriberChange.Builder change) {
     access.requireFeatureLevel(FeatureLevels.LEVEL_4, "'" + command + "'");
-    return commitAction(
+    return commitConditionally(
         access,
         command,
-        () ->
-            ConditionalChanges.commitChange(
-                access,
-                knownVersion ->
-                    sendChange(access, subscriber, change.setKnownVersion(knownVersion))));
+        knownVersion -> sendChange(access, subscriber, change.setKnownVersion(knownVersion)));
   }
 
   private static Subscriber sendChange(
@@ -252,30 +261,34 @@ public final class SubscriberControl {
     }
   }
 
-  private static Record tryCreation(ClusterAccess access, NewSubscriber request) {
+  private static Record tryCreation(
+      ClusterAccess access, NewSubscriber request, long knownVersion) {
     try {
-      return commitCreation(access, request);
+      return commitCreation(access, request, knownVersion);
     } catch (StatusRuntimeException e) {
-      return new Rejection(request.name(), String.valueOf(Rpcs.getStatus(e).getDescription()));
+      return new Rejection(request.name(), String.valueOf(e.getStatus().getDescription()));
     }
   }
 
-  private static KeyPair commitCreation(ClusterAccess access, NewSubscriber request) {
-    Subscriber.Builder subscriber = Secrets.generateSubscriber(request.name()).toBuilder();
+  private static KeyPair commitCreation(
+      ClusterAccess access, NewSubscriber request, long knownVersion) {
+    Subscriber.Builder subscriber =
+        Secrets.generateSubscriber(request.name()).toBuilder().setVersion(knownVersion);
     if (request.quotaBytes() != null) {
       subscriber.setQuotaBytes(request.quotaBytes());
     }
-    return issueKeyPair(access, ClusterServiceGrpc.getCreateSubscriberMethod(), subscriber.build());
+    return toKeyPair(
+        access.callCluster(ClusterServiceGrpc.getCreateSubscriberMethod(), subscriber.build()));
   }
 
-  private static KeyPair issueKeyPair(
-      ClusterAccess access, MethodDescriptor<Subscriber, Subscriber> method, Subscriber request) {
-    Subscriber issued =
-        ConditionalChanges.commitChange(
-            access,
-            knownVersion ->
-                access.callCluster(method, request.toBuilder().setVersion(knownVersion).build()));
-    return new KeyPair(issued.getName(), issued.getAccessKeyId(), issued.getSecretAccessKey());
+  private static KeyPair toKeyPair(Subscriber subscriber) {
+    return new KeyPair(
+        subscriber.getName(), subscriber.getAccessKeyId(), subscriber.getSecretAccessKey());
+  }
+
+  private static <T> T commitConditionally(
+      ClusterAccess access, String command, LongFunction<T> change) {
+    return commitAction(access, command, () -> ConditionalChanges.commitChange(access, change));
   }
 
   /**
