@@ -52,6 +52,8 @@ class Cluster:
         if name in self.added_servers and self.added_servers[name].poll() is None:
             return
         options = [f"--address=127.0.0.1:{port}", f"--data-dir={self.directory}/nodes/{name}"]
+        if (self.directory / "bundles" / name).exists():
+            options.append(f"--credentials-dir={self.directory}/bundles/{name}")
         with open(self.directory / f"logs/{name}.log", "a") as log:
             self.added_servers[name] = subprocess.Popen(
                 [self.program, "server", name.split("-")[0], *options],

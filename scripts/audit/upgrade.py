@@ -5,6 +5,7 @@ import signal
 import time
 
 from assertions import require_equal
+from certificates import create_authority, replace_shared_certificate
 from cluster import Cluster, wait_until
 from outages import recover_hosts, take_hosts_offline
 from phases import probe_gateways, restart_process
@@ -19,6 +20,9 @@ def upgrade_cluster(cluster: Cluster, workload: Workload, program: str, seed: in
     old_level = get_feature_level(cluster)
     names = sorted(name for name in cluster.list_pids() if not name.startswith("host"))
     generator.shuffle(names)
+    has_shared_certificate = not (cluster.directory / "credentials/ca-key.pem").exists()
+    if has_shared_certificate:
+        create_authority(cluster, program)
     cluster.program = program
     with workload.record_outage():
         cluster.send_signal(signal.SIGTERM, *(cluster.list_pids().keys() - set(names)))
@@ -31,6 +35,8 @@ def upgrade_cluster(cluster: Cluster, workload: Workload, program: str, seed: in
             restart_process(cluster, workload, name)
     wait_until("the feature level rises", lambda: get_feature_level(cluster) > old_level)
     time.sleep(10)
+    if has_shared_certificate:
+        replace_shared_certificate(cluster, workload, names)
     host_ids = repair_outage(cluster, workload, generator, host_count=25)
     workload.read_back()
     recover_hosts(cluster, host_ids)

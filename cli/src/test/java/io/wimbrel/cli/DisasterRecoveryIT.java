@@ -123,12 +123,23 @@ class DisasterRecoveryIT {
 
   private void startServer(ResourceStack servers, Role role, Endpoint address, String dataDirectory)
       throws IOException {
+    String name = role + "-" + address.port();
+    Path bundle = root.resolve(name);
+    runOnNewCluster(
+            "node",
+            "issue",
+            name,
+            "--role=" + role,
+            "--public-names=gateway-3",
+            "--output-dir=" + bundle)
+        .assertSuccess();
     Process process =
         createCommand(
-                role + "-" + address.port() + ".log",
+                name + ".log",
                 "server",
                 role.toString(),
                 "--config=" + getConfigFile(),
+                "--credentials-dir=" + bundle,
                 "--address=" + address,
                 "--data-dir=" + root.resolve(dataDirectory))
             .start();

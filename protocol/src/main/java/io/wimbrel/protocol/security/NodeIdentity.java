@@ -46,7 +46,8 @@ public record NodeIdentity(String name, @Nullable Role role) {
     try {
       new LdapName(subject)
           .getRdns()
-          .forEach(attribute -> attributes.put(attribute.getType(), attribute.getValue() + ""));
+          .forEach(
+              attribute -> attributes.put(attribute.getType(), attribute.getValue().toString()));
     } catch (InvalidNameException e) {
       throw new IllegalArgumentException("invalid certificate subject " + subject, e);
     }
@@ -59,7 +60,7 @@ public record NodeIdentity(String name, @Nullable Role role) {
   }
 
   X500Principal toSubject() {
-    return new X500Principal("CN=" + Rdn.escapeValue(name) + ",OU=" + role);
+    return new X500Principal("CN=" + Rdn.escapeValue(name) + (role == null ? "" : ",OU=" + role));
   }
 
   public boolean hasRole(Role candidate) {
