@@ -46,6 +46,7 @@ import picocli.CommandLine.Command;
       GcCommand.class,
       RepairCommand.class,
       HostCommand.class,
+      KeysCommand.class,
       SubscriberCommand.class,
       MetadataCommand.class,
       NodeCommand.class,

@@ -4,7 +4,7 @@ import io.wimbrel.cli.option.ConfigOption;
 import io.wimbrel.cli.option.OutputOption;
 import io.wimbrel.metadata.backup.MetadataRestore;
 import io.wimbrel.protocol.config.ClusterConfig;
-import io.wimbrel.protocol.security.Credentials;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -60,11 +60,11 @@ final class MetadataRestoreCommand implements Runnable {
         new MetadataRestore.Request(
             source, until == null ? null : parseTime(until), allowRevokedKeys);
     ClusterConfig config = cluster.readConfig();
-    byte[] masterKey =
-        Credentials.loadCredentials(Path.of(config.credentialsDirectory())).getMasterKey();
     MetadataRestore.Result result;
     try {
-      result = MetadataRestore.restoreBackup(request, dataDirectory, config, masterKey);
+      result =
+          MetadataRestore.restoreBackup(
+              request, dataDirectory, config, MasterKeyRing.readRing(config));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot restore the backup: " + e, e);
     }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Sites;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.security.CertificateAuthority;
 import io.wimbrel.protocol.security.Credentials;
+import io.wimbrel.protocol.security.MasterKeyFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,13 +27,11 @@ class InitCommandTest {
         .contains("master.key", "outside the cluster");
     ClusterConfig config = ConfigFiles.readConfig(directory.resolve("wimbrel.json"));
     assertThat(config.shardCount()).isEqualTo(6);
-    byte[] expectedKey =
-        Credentials.loadCredentials(Path.of(config.credentialsDirectory())).getMasterKey();
+    byte[] expectedKey = MasterKeyRing.readRing(config).getKey(1).getBytes();
 
     runInitWithSetting("shard_count=3").assertFailure(2, "already exists");
 
-    assertThat(Credentials.loadCredentials(Path.of(config.credentialsDirectory())).getMasterKey())
-        .isEqualTo(expectedKey);
+    assertThat(MasterKeyRing.readRing(config).getKey(1).getBytes()).isEqualTo(expectedKey);
   }
 
   @Test
@@ -82,7 +82,7 @@ class InitCommandTest {
 
     assertThat(runInit("--metadata-nodes", "new:1").output()).contains("every client needs");
 
-    assertThat(Credentials.loadCredentials(credentials).getMasterKey())
+    assertThat(MasterKeyFiles.readKeys(credentials).get(1).getBytes())
         .asHexString()
         .isEqualToIgnoringCase(expectedKey);
   }

@@ -67,14 +67,16 @@ public final class CodecWarmup {
   }
 
   private static void callCodec() {
-    ChunkCodecFactory factory = new ChunkCodecFactory(SCHEME, new byte[32]);
+    ChunkCodecFactory factory = new ChunkCodecFactory(SCHEME);
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
       if (iteration % PRODUCT_MATRIX_INTERVAL == 0) {
         callProductMatrixCodec(factory, 1 + iteration / PRODUCT_MATRIX_INTERVAL % 3);
       }
       for (int pieceBytes : PIECE_LENGTHS) {
         byte[] plaintext = new byte[SCHEME.dataPieces() * pieceBytes];
-        ReedSolomonCodec codec = factory.createCodec(0, new byte[0], plaintext.length);
+        ReedSolomonCodec codec =
+            factory.createReedSolomonCodec(
+                0, new byte[ChunkCodecFactory.KEY_BYTES], plaintext.length);
         byte[] piece = codec.encodePieces(plaintext)[0];
         codec.getCipher().sealPiece(0, piece);
         if (codec.getCipher().openPiece(0, piece) == null) {
@@ -86,7 +88,9 @@ public final class CodecWarmup {
 
   private static void callProductMatrixCodec(ChunkCodecFactory factory, int missingCount) {
     byte[] plaintext = new byte[PRODUCT_MATRIX_LENGTH];
-    ChunkCodec codec = factory.createCodec(0, factory.generateKey(), plaintext.length);
+    ChunkCodec codec =
+        factory.createProductMatrixCodec(
+            0, new byte[ChunkCodecFactory.KEY_BYTES], plaintext.length);
     long pieceMask = ((1L << ProductMatrix.COLUMN_DIMENSION) - 1) << missingCount;
     var download = new MemoryDownload(codec, codec.encodePieces(plaintext, pieceMask), pieceMask);
     try {

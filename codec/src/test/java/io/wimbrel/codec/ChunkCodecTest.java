@@ -25,12 +25,14 @@ class ChunkCodecTest {
   private static final byte[] SALT = {1, 2, 3};
   private static final long CHUNK_ID = 42;
 
-  private final ChunkCodecFactory factory = new ChunkCodecFactory(SCHEME, new byte[32]);
+  private final ChunkCodecFactory factory = new ChunkCodecFactory(SCHEME);
+  private final MasterKey masterKey = new MasterKey(1, new byte[32]);
+  private final byte[] chunkKey = masterKey.deriveChunkKey(SALT);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 128, 65_519, 65_520, 65_521, 131_056, 300_001})
   void opensWholePiecesAndRanges(int payloadBytes) throws ChecksumMismatchException {
-    ReedSolomonCodec codec = factory.createCodec(CHUNK_ID, SALT, 2 * payloadBytes);
+    ReedSolomonCodec codec = factory.createReedSolomonCodec(CHUNK_ID, chunkKey, 2 * payloadBytes);
     PieceFormat format = codec.getLayout();
     byte[] plaintext = createPlaintext(2 * payloadBytes);
     byte[] piece = sealFirstPiece(codec, plaintext);
@@ -62,7 +64,7 @@ class ChunkCodecTest {
   void sealsInPlaceAfterCompilation() {
     for (int iteration = 0; iteration < 30_000; iteration++) {
       int length = iteration % 300 == 0 ? 280_000 + iteration : 1 + iteration % 4000;
-      ReedSolomonCodec codec = factory.createCodec(CHUNK_ID, SALT, length);
+      ReedSolomonCodec codec = factory.createReedSolomonCodec(CHUNK_ID, chunkKey, length);
       byte[] expected = createPlaintext(codec.getLayout().getSealedBytes());
       byte[] piece = expected.clone();
       codec.getCipher().sealPiece(0, piece);
@@ -75,7 +77,8 @@ class ChunkCodecTest {
 
   @Test
   void followsTheDocumentedFormat() throws Exception {
-    byte[] piece = sealFirstPiece(factory.createCodec(CHUNK_ID, SALT, 2), new byte[] {5, 7});
+    byte[] piece =
+        sealFirstPiece(factory.createReedSolomonCodec(CHUNK_ID, chunkKey, 2), new byte[] {5, 7});
     Mac mac = Mac.getInstance("HmacSHA256");
     mac.init(new SecretKeySpec(new byte[32], "HmacSHA256"));
     mac.update("wimbrel piece key v1".getBytes(StandardCharsets.US_ASCII));
@@ -100,7 +103,7 @@ class ChunkCodecTest {
 
   @Test
   void rejectsEveryFlippedBitAndEveryOtherLength() {
-    ReedSolomonCodec codec = factory.createCodec(CHUNK_ID, SALT, 100);
+    ReedSolomonCodec codec = factory.createReedSolomonCodec(CHUNK_ID, chunkKey, 100);
     byte[] piece = sealFirstPiece(codec, createPlaintext(100));
     for (int bit = 0; bit < piece.length * 8; bit++) {
       byte[] damaged = piece.clone();
@@ -115,20 +118,21 @@ class ChunkCodecTest {
 
   @Test
   void rejectsOtherIndexChunkSaltOrLength() {
-    ReedSolomonCodec codec = factory.createCodec(CHUNK_ID, SALT, 100);
+    ReedSolomonCodec codec = factory.createReedSolomonCodec(CHUNK_ID, chunkKey, 100);
     byte[] piece = sealFirstPiece(codec, createPlaintext(100));
     assertThat(codec.getCipher().openPiece(1, piece.clone())).isNull();
     assertThat(
             List.of(
-                factory.createCodec(CHUNK_ID + 1, SALT, 100),
-                factory.createCodec(CHUNK_ID, new byte[3], 100),
-                factory.createCodec(CHUNK_ID, SALT, 99)))
+                factory.createReedSolomonCodec(CHUNK_ID + 1, chunkKey, 100),
+                factory.createReedSolomonCodec(
+                    CHUNK_ID, masterKey.deriveChunkKey(new byte[3]), 100),
+                factory.createReedSolomonCodec(CHUNK_ID, chunkKey, 99)))
         .noneMatch(other -> other.getCipher().openPiece(0, piece.clone()) != null);
   }
 
   @Test
   void rejectsFrameFromAnotherPosition() {
-    ReedSolomonCodec codec = factory.createCodec(CHUNK_ID, SALT, 400_000);
+    ReedSolomonCodec codec = factory.createReedSolomonCodec(CHUNK_ID, chunkKey, 400_000);
     byte[] piece = sealFirstPiece(codec, createPlaintext(400_000));
     byte[] secondFrame =
         Arrays.copyOfRange(
@@ -139,7 +143,7 @@ class ChunkCodecTest {
 
   @Test
   void usesNewNonceForEachWrite() {
-    ReedSolomonCodec codec = factory.createCodec(CHUNK_ID, SALT, 2);
+    ReedSolomonCodec codec = factory.createReedSolomonCodec(CHUNK_ID, chunkKey, 2);
     assertThat(
             IntStream.range(0, 1000)
                 .mapToObj(_ -> HexFormat.of().formatHex(sealFirstPiece(codec, new byte[2]))))
@@ -148,7 +152,7 @@ class ChunkCodecTest {
 
   @Test
   void detectsWrongRebuiltPiece() throws Exception {
-    ReedSolomonCodec codec = factory.createCodec(CHUNK_ID, SALT, 999);
+    ReedSolomonCodec codec = factory.createReedSolomonCodec(CHUNK_ID, chunkKey, 999);
     byte[][] pieces = codec.encodePieces(createPlaintext(999));
     byte[] expected = pieces[0];
     codec.rebuildPieces(pieces, 0b1100, 0b0001);

@@ -7,13 +7,13 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.Arrays;
 
 class PieceFuzzTest {
-  private static final ChunkCodecFactory CODECS =
-      new ChunkCodecFactory(new ErasureScheme(2, 3), new byte[32]);
+  private static final ChunkCodecFactory CODECS = new ChunkCodecFactory(new ErasureScheme(2, 3));
 
   @FuzzTest(maxDuration = "30s")
   void opensOnlyTheUnchangedPieceAtItsOwnIndex(FuzzedDataProvider data) {
     ReedSolomonCodec codec =
-        CODECS.createCodec(7, new byte[ChunkCodecFactory.SALT_BYTES], data.consumeInt(1, 300_000));
+        CODECS.createReedSolomonCodec(
+            7, new byte[ChunkCodecFactory.KEY_BYTES], data.consumeInt(1, 300_000));
     byte[] sealed = new byte[codec.getLayout().getSealedBytes()];
     codec.getCipher().sealPiece(0, sealed);
     int pieceIndex = data.consumeInt(0, 1);

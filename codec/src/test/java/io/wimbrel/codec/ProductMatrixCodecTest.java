@@ -394,20 +394,6 @@ class ProductMatrixCodecTest {
     }
   }
 
-  @Test
-  void unwrapsKeysOnlyWithTheirMasterKeyAndVersion() {
-    var factory = new ChunkCodecFactory(ProductMatrixCode.SCHEME, new byte[32]);
-    WrappedKey key = factory.generateKey();
-    assertThat(key.bytes()).hasSize(40).isNotEqualTo(factory.generateKey().bytes());
-    byte[] otherMasterKey = new byte[32];
-    otherMasterKey[0] = 1;
-    assertThatThrownBy(() ->
-            new ChunkCodecFactory(ProductMatrixCode.SCHEME, otherMasterKey).createCodec(1, key, 9))
-        .hasMessageContaining("not wrapped by this master key");
-    assertThatThrownBy(() -> factory.createCodec(1, new WrappedKey(key.bytes(), 2), 9))
-        .hasMessageContaining("key_version of chunk 0000000000000001 must be 1, but was 2");
-  }
-
   /** Changes the first byte of the first frame after a header. */
   private static ReceivedFrames downloadChangedFrames(Chunk chunk, DownloadPlan plan) {
     ReceivedFrames frames = chunk.downloadFrames(plan);

@@ -16,18 +16,18 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class StoredPiecesTest {
   private static final long CHUNK_ID = 0x0123456789abcdefL;
-  private static final WrappedKey KEY =
-      new WrappedKey(
-          HexFormat.of()
-              .parseHex(
-                  "5dbc828cc3d00b1a78cf367a396f7fa7cecbdc34eb24e3e201e73a8f6f9961c17fbf3d60a062b713"),
-          1);
-  private static final ChunkCodecFactory FACTORY =
-      new ChunkCodecFactory(ProductMatrixCode.SCHEME, createBytes(32));
+  private static final byte[] KEY =
+      new MasterKey(1, createBytes(32))
+          .unwrapKey(
+              CHUNK_ID,
+              HexFormat.of()
+                  .parseHex(
+                      "5dbc828cc3d00b1a78cf367a396f7fa7cecbdc34eb24e3e201e73a8f6f9961c17fbf3d60a062b713"));
+  private static final ChunkCodecFactory FACTORY = new ChunkCodecFactory(ProductMatrixCode.SCHEME);
 
   @Test
   void readsAndRepairsStoredPieces() throws Exception {
-    ChunkCodec codec = FACTORY.createCodec(CHUNK_ID, KEY, 1000);
+    ChunkCodec codec = FACTORY.createProductMatrixCodec(CHUNK_ID, KEY, 1000);
     long storedMask = 0x1_0108_2410_2409L;
     byte[][] pieces = new byte[49][];
     try (InputStream input =
@@ -55,7 +55,7 @@ class StoredPiecesTest {
   })
   void encodesTheSameBytes(int chunkLength, String expectedDigest) throws Exception {
     MessageDigest digest = MessageDigest.getInstance("SHA-256");
-    ChunkCodec codec = FACTORY.createCodec(CHUNK_ID, KEY, chunkLength);
+    ChunkCodec codec = FACTORY.createProductMatrixCodec(CHUNK_ID, KEY, chunkLength);
     for (byte[] piece : codec.encodePieces(createBytes(chunkLength), (1L << 49) - 1)) {
       digest.update(piece);
     }

@@ -1,5 +1,6 @@
 package io.wimbrel.host;
 
+import io.wimbrel.host.server.HostSecrets;
 import io.wimbrel.host.store.PieceStore;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.EventSink;
@@ -10,7 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A host process's data directory: the piece log, and the host list that holds the identities. */
+/**
+ * A host process's data directory: the piece log, the host list that holds the identities, and the
+ * secrets that have replaced those of the list.
+ */
 public final class HostDirectory implements AutoCloseable {
   private final Path hostListFile;
   private final PieceStore store;
@@ -54,6 +58,10 @@ public final class HostDirectory implements AutoCloseable {
   /** Returns the saved host at this index, or a new identity that has yet to be saved. */
   public HostRecord getOrCreateIdentity(int index) {
     return index < hosts.size() ? hosts.get(index) : HostIdentities.createIdentity();
+  }
+
+  public HostSecrets openSecrets(HostRecord host) {
+    return new HostSecrets(hostListFile.resolveSibling("secrets"), host);
   }
 
   /** Replaces the host list durably. */

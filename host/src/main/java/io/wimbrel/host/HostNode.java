@@ -71,7 +71,7 @@ public final class HostNode implements Node {
     var service =
         new PieceService(
             server, store, store.openHost(HostIdentities.getDiskId(host), host.getCapacityBytes()));
-    server.openListener(address.toBindAddress(), index, host, service);
+    server.openListener(address.toBindAddress(), index, host, directory.openSecrets(host), service);
     return host;
   }
 }

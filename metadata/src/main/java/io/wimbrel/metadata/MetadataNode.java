@@ -5,6 +5,7 @@ import io.grpc.CallOptions;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.util.MutableHandlerRegistry;
+import io.wimbrel.codec.MasterKey;
 import io.wimbrel.metadata.backup.BackupJobs;
 import io.wimbrel.metadata.backup.BackupRpcService;
 import io.wimbrel.metadata.backup.BackupTarget;
@@ -23,6 +24,8 @@ import io.wimbrel.metadata.cluster.PauseExpiry;
 import io.wimbrel.metadata.cluster.SubscriberRpcService;
 import io.wimbrel.metadata.detection.FailureDetector;
 import io.wimbrel.metadata.detection.SilenceConfirmer;
+import io.wimbrel.metadata.keys.KeyRotation;
+import io.wimbrel.metadata.keys.MasterKeyStore;
 import io.wimbrel.metadata.maintenance.Maintenance;
 import io.wimbrel.metadata.placement.MembershipFile;
 import io.wimbrel.metadata.placement.PlacementBalancer;
@@ -34,6 +37,7 @@ import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.Node;
 import io.wimbrel.protocol.node.PeriodicTask;
@@ -87,6 +91,7 @@ public final class MetadataNode implements Node {
   private final ShardRepairService repairService;
   private final Maintenance maintenance;
   private final FailureDetector detector;
+  private final MasterKeyStore masterKeys;
   private final BackupTarget backupTarget;
   private final KeyBackup keyBackup;
   private final FeatureLevelGuard featureLevelGuard;
@@ -95,12 +100,16 @@ public final class MetadataNode implements Node {
     this.context = context;
     this.resources = resources;
     validateLayout(context);
-    backupTarget = resources.addResource(BackupTarget.openTarget(context));
-    keyBackup = new KeyBackup(context, backupTarget);
     membership = new MembershipFile(context);
     view =
         resources.addResource(
             ClusterView.start(context.metadata(), ClusterView.Scope.SETTINGS_AND_HOSTS));
+    masterKeys = new MasterKeyStore(context, view);
+    backupTarget =
+        resources.addResource(
+            BackupTarget.openTarget(
+                context.config().backupDirectory(), context.config(), masterKeys.getRing()));
+    keyBackup = new KeyBackup(context, backupTarget);
     probeClient = resources.addResource(NettyHostClient.open(context, view));
     NettyHostClient hostClient = resources.addResource(NettyHostClient.open(context, view));
     raft = new RaftRuntime(context, alerts);
@@ -108,9 +117,12 @@ public final class MetadataNode implements Node {
     shards = resources.addResource(new ShardReplicas(context, view));
     featureLevelGuard = new FeatureLevelGuard(this::getCommittedLevel);
     detector = resources.addResource(new FailureDetector(context, view, probeClient, alerts));
-    repairService = new ShardRepairService(context.config(), view, alerts, hostClient);
+    repairService =
+        new ShardRepairService(context.config(), view, alerts, hostClient, masterKeys.getRing());
     maintenance =
-        resources.addResource(Maintenance.start(context, view, hostClient, probeClient, alerts));
+        resources.addResource(
+            Maintenance.start(
+                context, view, hostClient, probeClient, masterKeys.getRing(), alerts));
   }
 
   public static MetadataNode start(NodeContext context) {
@@ -134,6 +146,7 @@ public final class MetadataNode implements Node {
     var nodeAccess = new NodeAccessService(context, backupTarget, this::getCommittedLevel);
     addService(nodeAccess);
     resources.addResource(nodeAccess.startCopying());
+    addService(masterKeys);
     addService(repairService);
     addService(new RelayService(context.transport(), context.metadata().getPlacementCache()));
     addService(maintenance.createService());
@@ -154,6 +167,7 @@ public final class MetadataNode implements Node {
             "configured-nodes",
             CONFIGURATION_RETRY_INTERVAL,
             membership::submitConfigurationChange));
+    resources.addResource(masterKeys.startFetching());
     resources.<AutoCloseable>addResource(server::shutdownNow);
     if (!context.metadata().getPlacement().nodes().contains(context.listenAddress())) {
       LOGGER.warn(
@@ -208,6 +222,12 @@ public final class MetadataNode implements Node {
 
   private void startClusterServices(ClusterReplica replica, ResourceStack groupServices) {
     detector.setLeadership(replica::isLeader);
+    masterKeys.setReplica(replica);
+    var rotationService =
+        addService(
+            groupServices.addResource(
+                KeyRotation.start(context, view, replica, masterKeys.getRing())));
+    groupServices.<AutoCloseable>addResource(() -> services.removeService(rotationService));
     var balancer = groupServices.addResource(new PlacementBalancer(context, replica));
     keyBackup.setPositionSource(replica.stateMachine()::getBackupPosition);
     BackupRpcService backups =
@@ -264,8 +284,10 @@ public final class MetadataNode implements Node {
   }
 
   private static void validateLayout(NodeContext context) {
+    // Throws unless credentials_directory has the first master key, which the layout then names.
+    MasterKeyRing.readRing(context.config()).getKey(MasterKey.FIRST_VERSION);
     Path layoutFile = context.dataDirectory().resolve("layout");
-    String layout = LayoutCheck.describeLayout(context.config(), context.credentials());
+    String layout = LayoutCheck.describeLayout(context.config());
     try {
       if (!DurableFiles.exists(layoutFile)) {
         DurableFiles.createDirectories(context.dataDirectory());

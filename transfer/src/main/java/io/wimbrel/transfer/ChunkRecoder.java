@@ -2,11 +2,10 @@ package io.wimbrel.transfer;
 
 import com.google.common.base.Throwables;
 import io.wimbrel.codec.ChunkCodec;
-import io.wimbrel.protocol.chunk.ChunkCodes;
-import io.wimbrel.protocol.chunk.NewChunks;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.repair.Healths;
+import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.transfer.RepairResult.Outcome;
@@ -80,10 +79,15 @@ final class ChunkRecoder {
       byte[] plaintext =
           new DefaultChunkReader(context)
               .decodeRange(chunk, range, download, new byte[range.end()]);
-      NewChunk.Builder copy =
-          chunks.createChunk(
-              request.epoch(), plaintext.length, request.admission().getRecodingTarget());
-      newPieceBytes = ChunkCodes.getSealedBytes(NewChunks.createRecord(copy), context.scheme());
+      BegunRepair admission = request.admission();
+      KeyedChunk copy =
+          KeyedChunk.createChunk(
+              context.codecs(),
+              request.epoch(),
+              plaintext.length,
+              admission.getRecodingTarget(),
+              admission.getRecodingKey());
+      newPieceBytes = copy.codec().getLayout().getSealedBytes();
       return new DefaultChunkWriter(context, chunks)
           .storeCopy(request.shardId(), copy, plaintext, POLICY, result);
     }

@@ -6,6 +6,7 @@ import io.wimbrel.codec.ChecksumMismatchException;
 import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.DownloadPlan;
 import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.transfer.fleet.TrackedHost;
@@ -39,6 +40,25 @@ final class DefaultChunkReader implements ChunkReader {
     if (length == 0) {
       return CompletableFuture.completedFuture(output);
     }
+    var range = new DownloadGoal.Read(offset, offset + length);
+    return Futures.runCancellable(owner ->
+        context
+            .codecs()
+            .getMasterKeys()
+            .fetchVersion(MasterKeyRing.getKeyVersion(record))
+            .thenCompose(_ ->
+                startRead(
+                    shardId, chunkIndex, record, range, output, reconstructionMemory, owner)));
+  }
+
+  private CompletableFuture<byte[]> startRead(
+      int shardId,
+      int chunkIndex,
+      ChunkRecord record,
+      DownloadGoal.Read range,
+      byte[] output,
+      Supplier<CompletableFuture<?>> reconstructionMemory,
+      CompletableFuture<?> owner) {
     ChunkCodec codec;
     try {
       codec = context.createCodec(record);
@@ -49,15 +69,13 @@ final class DefaultChunkReader implements ChunkReader {
     }
     StoredChunk chunk =
         new StoredChunk(shardId, chunkIndex, record, codec, computeLiveMask(record));
-    var range = new DownloadGoal.Read(offset, offset + length);
     TransferPolicy policy = TransferPolicy.selectReadPolicy(codec.getLayout().getSealedBytes());
-    return Futures.runCancellable(owner ->
-        new PieceDownload(context, policy, chunk, range)
-            .requireMemory(reconstructionMemory)
-            .startOperation(owner)
-            .thenApplyAsync(
-                download -> decodeRange(chunk, range, download, output),
-                context.getDecodingExecutor(codec, policy.priority())));
+    return new PieceDownload(context, policy, chunk, range)
+        .requireMemory(reconstructionMemory)
+        .startOperation(owner)
+        .thenApplyAsync(
+            download -> decodeRange(chunk, range, download, output),
+            context.getDecodingExecutor(codec, policy.priority()));
   }
 
   @Override

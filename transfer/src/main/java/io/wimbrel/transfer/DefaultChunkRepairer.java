@@ -48,7 +48,12 @@ final class DefaultChunkRepairer implements ChunkRepairer {
     meanDownloadPieces = MovingAverage.addSample(meanDownloadPieces, pieceCount, SAMPLE_WEIGHT);
     ChunkCodec codec;
     try {
-      codec = context.createCodec(request.record());
+      codec =
+          request.admission().hasChunkKey()
+              ? context
+                  .codecs()
+                  .createCodec(request.record(), request.admission().getChunkKey().toByteArray())
+              : context.createCodec(request.record());
     } catch (IllegalArgumentException e) {
       LOGGER.error("Repair in shard {} stopped: {}", request.shardId(), e.getMessage());
       return CompletableFuture.completedFuture(

@@ -1,7 +1,6 @@
 package io.wimbrel.transfer;
 
 import io.wimbrel.codec.ChunkCodec;
-import io.wimbrel.protocol.chunk.NewChunks;
 import io.wimbrel.protocol.spread.UploadTargets;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.transfer.fleet.Placement;
@@ -68,7 +67,7 @@ final class DefaultChunkWriter implements ChunkWriter {
    */
   CompletableFuture<NewChunk> storeCopy(
       int shardId,
-      NewChunk.Builder copy,
+      KeyedChunk copy,
       byte[] plaintext,
       TransferPolicy policy,
       CompletableFuture<?> owner) {
@@ -96,21 +95,27 @@ final class DefaultChunkWriter implements ChunkWriter {
         length,
         Math.min(plaintext.length, context.scheme().dataPieces() * context.config().pieceBytes()));
     return Futures.runCancellable(owner ->
-        CompletableFuture.completedFuture(plaintext)
+        chunks
+            .fetchMasterKey()
             .thenComposeAsync(
-                _ ->
+                masterKey ->
                     storeChunk(
-                        shardId, chunks.createChunk(epoch, length), plaintext, options, owner),
+                        shardId,
+                        chunks.createChunk(masterKey, epoch, length),
+                        plaintext,
+                        options,
+                        owner),
                 context.codingExecutors().apply(options.policy().priority())));
   }
 
   private CompletableFuture<NewChunk> storeChunk(
       int shardId,
-      NewChunk.Builder chunk,
+      KeyedChunk keyedChunk,
       byte[] plaintext,
       WriteOptions options,
       CompletableFuture<?> owner) {
-    ChunkCodec codec = context.createCodec(NewChunks.createRecord(chunk));
+    NewChunk.Builder chunk = keyedChunk.chunk();
+    ChunkCodec codec = keyedChunk.codec();
     Placement placement =
         context
             .hosts()

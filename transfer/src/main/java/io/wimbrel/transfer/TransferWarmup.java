@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.wimbrel.codec.CodecWarmup;
 import io.wimbrel.protocol.chunk.NewChunks;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.BegunRepair;
@@ -45,7 +46,8 @@ final class TransferWarmup implements HostClient, EvidenceReporter {
     TransferWarmup hosts = new TransferWarmup(config.totalPieces());
     int repairedCount = 0;
     try (Transfers transfers =
-        Transfers.startThreads(config, new byte[32], hosts, hosts, new SimpleMeterRegistry())) {
+        Transfers.startThreads(
+            config, MasterKeyRing.createInsecureRing(), hosts, hosts, new SimpleMeterRegistry())) {
       transfers.updateHosts(
           IntStream.rangeClosed(1, HOST_COUNT).mapToObj(TransferWarmup::createHost).toList());
       byte[] plaintext = new byte[config.dataPieces() * Math.min(PIECE_BYTES, config.pieceBytes())];

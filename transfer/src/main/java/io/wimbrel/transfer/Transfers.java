@@ -6,10 +6,11 @@ import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.context.NodeContext;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.ResourceStack;
+import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.HostRecord;
-import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.transfer.fleet.EvidenceReporter;
 import io.wimbrel.transfer.fleet.HostConnector;
 import io.wimbrel.transfer.fleet.HostTracker;
@@ -59,7 +60,7 @@ public final class Transfers implements AutoCloseable {
    */
   static Transfers startThreads(
       ClusterConfig config,
-      byte[] masterKey,
+      MasterKeyRing masterKeys,
       HostClient client,
       EvidenceReporter reporter,
       MeterRegistry registry) {
@@ -71,7 +72,7 @@ public final class Transfers implements AutoCloseable {
     var transfers =
         new Transfers(
             config,
-            ChunkCodecs.fromMasterKey(config.toErasureScheme(), masterKey),
+            ChunkCodecs.fromMasterKeys(config.toErasureScheme(), masterKeys),
             environment,
             registry);
     transfers.resources.addResource(timer);
@@ -97,7 +98,7 @@ public final class Transfers implements AutoCloseable {
     Transfers transfers =
         startThreads(
             node.config(),
-            node.credentials().getMasterKey(),
+            MasterKeyRing.open(node, () -> view.getSnapshot().getMasterKeyState()),
             client,
             new MetadataEvidenceReporter(node.metadata()),
             node.metrics());
@@ -133,8 +134,8 @@ public final class Transfers implements AutoCloseable {
   }
 
   /** Draws the id, code and key of a chunk, for a loader that stores the pieces itself. */
-  public NewChunk.Builder createChunk(long epoch, int length) {
-    return chunks.createChunk(epoch, length);
+  public KeyedChunk createChunk(long epoch, int length) {
+    return chunks.createChunk(Rpcs.await(chunks.fetchMasterKey()), epoch, length);
   }
 
   public ChunkReader getReader() {

@@ -2,6 +2,7 @@ package io.wimbrel.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.protocol.chunk.NewChunks;
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.ChunkRecord;
@@ -66,7 +67,11 @@ class ChunkRecoderTest {
 
   private CompletableFuture<RepairResult> startRecoding(ChunkRecord source, ChunkCode code) {
     BegunRepair.Builder admission =
-        BegunRepair.newBuilder().setRecord(source).setLiveMask(ALL_PIECES).setRecodingTarget(code);
+        BegunRepair.newBuilder()
+            .setRecord(source)
+            .setLiveMask(ALL_PIECES)
+            .setRecodingTarget(code)
+            .setRecodingKey(NewChunks.generateKey(TransferFixture.MASTER_KEYS.getKey(1), code));
     return repairer.repairChunk(
         new RepairRequest(TransferFixture.SHARD_ID, 0, admission.build(), 1, 20, 30, 0), _ -> {});
   }

@@ -308,8 +308,11 @@ class ChunkRepairerTest {
         fixture.hosts.getPiece(
             record.getHostIds(29), new PieceKey(SHARD_ID, record.getChunkId(), 29));
     PieceCipher cipher =
-        new ChunkCodecFactory(TransferFixture.CONFIG.toErasureScheme(), TransferFixture.MASTER_KEY)
-            .createCodec(record.getChunkId(), record.getSalt().toByteArray(), record.getLength())
+        new ChunkCodecFactory(TransferFixture.CONFIG.toErasureScheme())
+            .createReedSolomonCodec(
+                record.getChunkId(),
+                TransferFixture.MASTER_KEYS.getChunkKey(record),
+                record.getLength())
             .getCipher();
     piece = cipher.openPiece(29, piece);
     piece[piece.length - 1] ^= 1;

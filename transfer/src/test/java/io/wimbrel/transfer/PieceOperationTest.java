@@ -251,7 +251,7 @@ class PieceOperationTest implements TaskTimer {
     return new TransferContext(
         CONFIG,
         CONFIG.toErasureScheme(),
-        ChunkCodecs.fromMasterKey(CONFIG.toErasureScheme(), TransferFixture.MASTER_KEY),
+        ChunkCodecs.fromMasterKeys(CONFIG.toErasureScheme(), TransferFixture.MASTER_KEYS),
         fixture.hosts,
         hosts,
         new SuspectMonitor(fixture.hosts, fixture, this),

@@ -9,6 +9,7 @@ import io.wimbrel.protocol.chunk.SpareIndexes;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.link.TaskTimer;
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
@@ -37,7 +38,7 @@ import java.util.function.Consumer;
 /** The production data path, with the default 10-of-30 code, over in-memory hosts. */
 public final class TransferFixture implements EvidenceReporter, AutoCloseable {
   static final int SHARD_ID = 1;
-  static final byte[] MASTER_KEY = new byte[32];
+  static final MasterKeyRing MASTER_KEYS = MasterKeyRing.createInsecureRing();
   static final ClusterConfig CONFIG =
       ConfigFiles.createStandaloneConfig(Map.of("repair_threshold", 25));
 
@@ -47,7 +48,7 @@ public final class TransferFixture implements EvidenceReporter, AutoCloseable {
   final List<RepairCommit> stages = new CopyOnWriteArrayList<>();
   final Map<Integer, HostRecord> hostRecords = new HashMap<>();
   final Transfers transfers =
-      Transfers.startThreads(CONFIG, MASTER_KEY, hosts, this, new SimpleMeterRegistry());
+      Transfers.startThreads(CONFIG, MASTER_KEYS, hosts, this, new SimpleMeterRegistry());
 
   TransferFixture(int hostCount) {
     for (int hostId = 1; hostId <= hostCount; hostId++) {

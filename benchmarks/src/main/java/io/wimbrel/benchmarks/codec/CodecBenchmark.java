@@ -13,7 +13,6 @@ import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.codec.ProductMatrixCode;
 import io.wimbrel.codec.ReedSolomon;
 import io.wimbrel.codec.RepairGoal;
-import io.wimbrel.codec.WrappedKey;
 import io.wimbrel.protocol.config.Ranges;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -76,14 +75,15 @@ public final class CodecBenchmark {
       benchmark.measureCoding("out of cache", code, outputCount, chunkCount);
     }
     benchmark.measureCoding("scalar", ReedSolomon.createScalar(SCHEME), 8, 1);
-    ChunkCodecFactory factory = new ChunkCodecFactory(SCHEME, new byte[32]);
+    ChunkCodecFactory factory = new ChunkCodecFactory(SCHEME);
+    byte[] key = new byte[ChunkCodecFactory.KEY_BYTES];
     int chunkLength = SCHEME.dataPieces() * pieceBytes;
     benchmark.measureCodec(
-        "Reed-Solomon",
-        () -> factory.createCodec(1, new byte[ChunkCodecFactory.SALT_BYTES], chunkLength));
-    WrappedKey key = factory.generateKey();
-    benchmark.measureCodec("product-matrix", () -> factory.createCodec(1, key, chunkLength));
-    benchmark.measureRoutineRepair(() -> factory.createCodec(1, key, chunkLength));
+        "Reed-Solomon", () -> factory.createReedSolomonCodec(1, key, chunkLength));
+
+    benchmark.measureCodec(
+        "product-matrix", () -> factory.createProductMatrixCodec(1, key, chunkLength));
+    benchmark.measureRoutineRepair(() -> factory.createProductMatrixCodec(1, key, chunkLength));
     return new Result(
         ByteVector.SPECIES_PREFERRED.vectorBitSize(),
         pieceBytes,

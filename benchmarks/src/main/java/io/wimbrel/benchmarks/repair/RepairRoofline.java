@@ -141,7 +141,8 @@ public final class RepairRoofline {
     var scheme = new ErasureScheme(options.dataPieces(), options.totalPieces());
     byte[] plaintext = createRandomBytes(options.dataPieces() * options.pieceBytes());
     ReedSolomonCodec codec =
-        new ChunkCodecFactory(scheme, new byte[32]).createCodec(1, new byte[0], plaintext.length);
+        new ChunkCodecFactory(scheme)
+            .createReedSolomonCodec(1, new byte[ChunkCodecFactory.KEY_BYTES], plaintext.length);
     byte[][] pieces = codec.encodePieces(plaintext);
     long targetMask = ((1L << options.lostPieces()) - 1) << options.dataPieces();
 

@@ -1,7 +1,7 @@
 package io.wimbrel.benchmarks.scheduler;
 
 import com.google.protobuf.ByteString;
-import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.codec.MasterKey;
 import io.wimbrel.protocol.chunk.ChunkCodes;
 import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.chunk.RepairTargets;
@@ -35,7 +35,6 @@ final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
   private static final long REPAIR_MEMORY_BYTES = 1 << 20;
 
   private static final ByteString KEY_PREFIX = ByteString.copyFromUtf8("NOPIECES");
-  private static final int WRAPPED_KEY_BYTES = 40;
 
   private record Candidates(long eventSequence, RandomPlacement placement) {}
 
@@ -70,9 +69,9 @@ final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
         productMatrix
             ? NewChunk.newBuilder()
                 .setCode(ChunkCode.CHUNK_CODE_PRODUCT_MATRIX)
-                .setWrappedKey(createKey(WRAPPED_KEY_BYTES))
+                .setWrappedKey(createKey(MasterKey.WRAPPED_KEY_BYTES))
                 .setKeyVersion(1)
-            : NewChunk.newBuilder().setSalt(createKey(ChunkCodecFactory.SALT_BYTES));
+            : NewChunk.newBuilder().setSalt(createKey(MasterKey.SALT_BYTES));
     return CompletableFuture.completedFuture(
         chunk
             .setChunkId(ThreadLocalRandom.current().nextLong())

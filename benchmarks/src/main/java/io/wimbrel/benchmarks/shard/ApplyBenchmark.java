@@ -1,7 +1,7 @@
 package io.wimbrel.benchmarks.shard;
 
 import com.google.protobuf.ByteString;
-import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.codec.MasterKey;
 import io.wimbrel.health.HealthView;
 import io.wimbrel.metadata.fixtures.UnreplicatedLog;
 import io.wimbrel.metadata.shard.ShardReplica;
@@ -163,7 +163,7 @@ public final class ApplyBenchmark {
   }
 
   private NewChunk createChunk(int chunkIndex) {
-    byte[] salt = new byte[ChunkCodecFactory.SALT_BYTES];
+    byte[] salt = new byte[MasterKey.SALT_BYTES];
     random.nextBytes(salt);
     var chunk =
         NewChunk.newBuilder()

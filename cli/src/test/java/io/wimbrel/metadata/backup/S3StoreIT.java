@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.wimbrel.cli.S3Server;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.security.CredentialBundles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -72,8 +73,10 @@ class S3StoreIT {
 
   @Test
   void copyOfATargetIsNoOriginal() throws IOException {
-    try (var original = new BackupTarget(openStore("original", directory), new byte[32]);
-        var copy = new BackupTarget(openStore("copy", directory), new byte[32])) {
+    try (var original =
+            new BackupTarget(openStore("original", directory), MasterKeyRing.createInsecureRing());
+        var copy =
+            new BackupTarget(openStore("copy", directory), MasterKeyRing.createInsecureRing())) {
       original.createIdentity();
       for (String name : original.getStore().listObjects("")) {
         try (InputStream input = original.getStore().openObject(name)) {

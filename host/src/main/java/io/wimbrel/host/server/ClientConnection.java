@@ -69,6 +69,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   private final ServerLimits limits;
   private final Runnable authenticationListener;
   private final Session session;
+  private final Runnable secretListener = () -> executeTask(this::closeIfRevoked, () -> {});
   private final Long2ObjectMap<Exchange> exchanges = new Long2ObjectOpenHashMap<>();
 
   private final Map<Long, PendingPayload> pendingPayloads = new HashMap<>();
@@ -92,6 +93,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     this.host = host;
     this.limits = limits;
     session = new Session(channel, FrameCodec.Side.HOST, host.record(), host.link(), this);
+    session.getCodec().setAcceptedSecrets(host.secrets()::getSecrets);
   }
 
   ServedHost getHost() {
@@ -100,6 +102,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    host.secrets().addListener(secretListener);
     long periodMillis = limits.stallTimeout().toMillis();
     stallCheck =
         channel
@@ -120,6 +123,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    host.secrets().removeListener(secretListener);
     if (stallCheck != null) {
       stallCheck.cancel(false);
     }
@@ -187,6 +191,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
       Reservation reservation = frameReservation;
       frameReservation = null;
       openExchange(frame, payload, reservation);
+    }
+  }
+
+  private void closeIfRevoked() {
+    if (session.getCodec().isSecretRevoked()) {
+      var _ = channel.close();
     }
   }
 

@@ -94,13 +94,18 @@ public final class PieceServer implements AutoCloseable {
 
   /** Serves the process's host at hostIndex. All of its connections share one event loop. */
   public Listener openListener(
-      InetSocketAddress address, int hostIndex, HostRecord host, RequestHandler handler) {
+      InetSocketAddress address,
+      int hostIndex,
+      HostRecord host,
+      HostSecrets secrets,
+      RequestHandler handler) {
     EventLoop eventLoop = selectEventLoop(hostIndex);
     ChannelGroup channels = new DefaultChannelGroup(eventLoop, true);
     ChannelGroup authenticated = new DefaultChannelGroup(eventLoop);
     var servedHost =
         new ServedHost(
             host,
+            secrets,
             handler,
             handler.hasOwnLink()
                 ? Link.createHostLink(TaskTimer.createSystemTimer(eventLoop))

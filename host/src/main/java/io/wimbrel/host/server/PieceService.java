@@ -66,6 +66,8 @@ public final class PieceService implements RequestHandler {
         exchange.sendResponse(
             Frame.Type.OK, bootId, nextCursor, InventoryEntry.encodeEntries(entries));
       }
+      case BEGIN_KEY_EXCHANGE, REPLACE_SECRETS ->
+          exchange.getHost().secrets().handleRequest(exchange);
       case TRASH -> changePieces(exchange, keys -> trashPieces(request, keys));
       case RESTORE ->
           changePieces(exchange, keys -> store.changePieces(host, keys, new StateChange.Restore()));

@@ -4,4 +4,9 @@ import io.wimbrel.protocol.link.Link;
 import io.wimbrel.protocol.v1.HostRecord;
 
 /** What all connections of one host share. */
-record ServedHost(HostRecord record, RequestHandler handler, Link link, TrafficCounters traffic) {}
+record ServedHost(
+    HostRecord record,
+    HostSecrets secrets,
+    RequestHandler handler,
+    Link link,
+    TrafficCounters traffic) {}

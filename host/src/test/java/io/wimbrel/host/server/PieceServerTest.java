@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,10 +26,13 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PieceServerTest implements FrameCodec.Listener {
+  @TempDir private static Path secretsDirectory;
+
   private final HostRecord host = HostIdentities.createIdentity();
   private final PieceServer server = new PieceServer(1, 1500, Duration.ofSeconds(1));
   private final BlockingQueue<Exchange> exchanges = new LinkedBlockingQueue<>();
@@ -229,7 +233,11 @@ class PieceServerTest implements FrameCodec.Listener {
   private int openListener(PieceServer target) {
     return target
         .openListener(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, host, exchanges::add)
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            host,
+            new HostSecrets(secretsDirectory, host),
+            exchanges::add)
         .port();
   }
 

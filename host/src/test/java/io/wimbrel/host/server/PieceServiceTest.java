@@ -130,7 +130,12 @@ class PieceServiceTest implements FrameCodec.Listener {
     InetAddress address = InetAddress.getLoopbackAddress();
     var service = new PieceService(server, store, hostIndex);
     PieceServer.Listener listener =
-        server.openListener(new InetSocketAddress(address, 0), 0, host, service);
+        server.openListener(
+            new InetSocketAddress(address, 0),
+            0,
+            host,
+            new HostSecrets(directory.resolve("secrets"), host),
+            service);
     socket.connect(new InetSocketAddress(address, listener.port()));
     socket.setSoTimeout(30_000);
     codec.decodeBytes(

@@ -3,7 +3,9 @@ package io.wimbrel.metadata.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import io.wimbrel.codec.MasterKey;
 import io.wimbrel.protocol.security.Secrets;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -32,14 +34,19 @@ final class BackupCipher {
   private final SecretKey key;
   private long recordNumber;
 
-  private BackupCipher(byte[] masterKey, byte[] salt) {
+  /** Looks up the master key that a header names. */
+  interface KeySource {
+    MasterKey fetchKey(int version) throws IOException;
+  }
+
+  private BackupCipher(MasterKey masterKey, byte[] salt) {
     byte[] derived;
     try {
       derived =
           KDF.getInstance("HKDF-SHA256")
               .deriveData(
                   HKDFParameterSpec.ofExtract()
-                      .addIKM(masterKey)
+                      .addIKM(masterKey.getBytes())
                       .addSalt(salt)
                       .thenExpand(
                           "wimbrel metadata backup".getBytes(UTF_8), KEY_BYTES + KEY_CHECK_BYTES));
@@ -49,18 +56,19 @@ final class BackupCipher {
     key = new SecretKeySpec(derived, 0, KEY_BYTES, "AES");
     ByteBuffer.wrap(header)
         .put(MAGIC)
-        .putInt(FORMAT_VERSION)
+        .putChar((char) (masterKey.getVersion() - MasterKey.FIRST_VERSION))
+        .putChar((char) FORMAT_VERSION)
         .put(salt)
         .put(derived, KEY_BYTES, KEY_CHECK_BYTES)
         .putInt(computeChecksum(header));
   }
 
-  static BackupCipher createCipher(byte[] masterKey) {
+  static BackupCipher createCipher(MasterKey masterKey) {
     return new BackupCipher(masterKey, Secrets.generateBytes(SALT_BYTES));
   }
 
   /** Throws IllegalArgumentException that distinguishes a damaged header from a wrong key. */
-  static BackupCipher parseHeader(byte[] masterKey, byte[] header) {
+  static BackupCipher parseHeader(KeySource keys, byte[] header) throws IOException {
     if (header.length < HEADER_BYTES
         || !Arrays.equals(MAGIC, Arrays.copyOf(header, MAGIC.length))) {
       throw new IllegalArgumentException("it does not start with the header of a metadata backup");
@@ -69,14 +77,15 @@ final class BackupCipher {
     if (fields.getInt(CHECKSUM_OFFSET) != computeChecksum(header)) {
       throw new IllegalArgumentException("it is damaged: the header checksum does not match");
     }
-    int version = fields.getInt();
+    int keyVersion = MasterKey.FIRST_VERSION + fields.getChar();
+    int version = fields.getChar();
     if (version != FORMAT_VERSION) {
       throw new IllegalArgumentException(
           "its format version must be %d, but was %d".formatted(FORMAT_VERSION, version));
     }
     byte[] salt = new byte[SALT_BYTES];
     fields.get(salt);
-    var cipher = new BackupCipher(masterKey, salt);
+    var cipher = new BackupCipher(keys.fetchKey(keyVersion), salt);
     if (!MessageDigest.isEqual(cipher.header, header)) {
       throw new IllegalArgumentException("it was written with a different master key");
     }

@@ -15,9 +15,9 @@ final class BackupReader {
   private final BackupCipher cipher;
   private long offset = BackupCipher.HEADER_BYTES;
 
-  BackupReader(InputStream stream, byte[] masterKey) throws IOException {
+  BackupReader(InputStream stream, BackupCipher.KeySource keys) throws IOException {
     input = new DataInputStream(stream);
-    cipher = BackupCipher.parseHeader(masterKey, input.readNBytes(BackupCipher.HEADER_BYTES));
+    cipher = BackupCipher.parseHeader(keys, input.readNBytes(BackupCipher.HEADER_BYTES));
   }
 
   /** Returns the next authenticated record, which is empty at the end of the backup. */

@@ -3,11 +3,16 @@ package io.wimbrel.metadata.backup;
 import com.google.common.io.CountingOutputStream;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import io.grpc.StatusRuntimeException;
+import io.wimbrel.codec.MasterKey;
 import io.wimbrel.metadata.backup.v1.BackupManifest;
 import io.wimbrel.metadata.cluster.v1.BackupPosition;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.context.NodeContext;
+import io.wimbrel.protocol.keys.MasterKeyRing;
+import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.security.Secrets;
+import io.wimbrel.protocol.v1.MasterKeyState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
@@ -73,21 +78,24 @@ public final class BackupTarget implements AutoCloseable {
   }
 
   private final BackupStore store;
-  private final byte[] masterKey;
+  private final MasterKeyRing masterKeys;
 
-  BackupTarget(BackupStore store, byte[] masterKey) {
+  BackupTarget(BackupStore store, MasterKeyRing masterKeys) {
     this.store = store;
-    this.masterKey = masterKey;
+    this.masterKeys = masterKeys;
   }
 
-  static BackupTarget openTarget(String location, ClusterConfig config, byte[] masterKey) {
-    return new BackupTarget(BackupStore.openStore(location, config), masterKey);
+  public static BackupTarget openTarget(
+      String location, ClusterConfig config, MasterKeyRing masterKeys) {
+    return new BackupTarget(BackupStore.openStore(location, config), masterKeys);
   }
 
   /** Opens backup_directory. */
   public static BackupTarget openTarget(NodeContext context) {
     return openTarget(
-        context.config().backupDirectory(), context.config(), context.credentials().getMasterKey());
+        context.config().backupDirectory(),
+        context.config(),
+        MasterKeyRing.open(context, MasterKeyState::getDefaultInstance));
   }
 
   BackupStore getStore() {
@@ -200,8 +208,23 @@ public final class BackupTarget implements AutoCloseable {
     }
   }
 
-  /** Returns the size of the object. */
+  /** Returns the key of version. Later writes use at least that version. */
+  MasterKey fetchKey(int version) throws MissingKeyException {
+    try {
+      Rpcs.await(masterKeys.fetchVersion(version));
+      return masterKeys.getKey(version);
+    } catch (IllegalArgumentException | StatusRuntimeException e) {
+      throw new MissingKeyException(e);
+    }
+  }
+
+  /**
+   * Returns the size of the object. Its key is at least the active one, because content may hold
+   * secrets that the holder of an older key must not learn.
+   */
   long writeRecords(String name, RecordWriter content) throws IOException {
+    fetchKey(masterKeys.getActiveVersion());
+    MasterKey masterKey = masterKeys.getKeys().lastEntry().getValue();
     var sizeBytes = new AtomicLong();
     store.writeObject(
         name,
@@ -222,7 +245,7 @@ public final class BackupTarget implements AutoCloseable {
   /** Throws IllegalArgumentException if the object is damaged or has another master key. */
   <T> T readRecords(String name, RecordReader<T> consumer) throws IOException {
     try (InputStream input = store.openObject(name)) {
-      return consumer.readRecords(new BackupReader(input, masterKey));
+      return consumer.readRecords(new BackupReader(input, this::fetchKey));
     }
   }
 

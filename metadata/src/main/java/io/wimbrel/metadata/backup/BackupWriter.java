@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.backup;
 
 import com.google.protobuf.Message;
+import io.wimbrel.codec.MasterKey;
 import io.wimbrel.protocol.v1.Empty;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -10,10 +11,10 @@ import java.security.GeneralSecurityException;
 /**
  * Writes a backup file: a header, sealed records, and an empty sealed record that marks the end.
  *
- * <p>Integers are big-endian. The header is "WMBRLBAK", format version 1 (4 bytes), a random salt
- * (32), a key check value (16), and the CRC32C of those 60 bytes (4). HKDF-SHA256 of the master
- * key, with the salt and the label "wimbrel metadata backup", gives the AES-256 key and then the
- * key check value.
+ * <p>Integers are big-endian. The header is "WMBRLBAK", the master key's version minus 1 (2 bytes),
+ * format version 1 (2), a random salt (32), a key check value (16), and the CRC32C of those 60
+ * bytes (4). HKDF-SHA256 of the master key, with the salt and the label "wimbrel metadata backup",
+ * gives the AES-256 key and then the key check value.
  *
  * <p>A record is a 4-byte length and an AES-GCM ciphertext with a 16-byte tag. Its nonce is the
  * record number (8 bytes, from 0) and 4 zero bytes. The first record is a BackupManifest of
@@ -25,11 +26,17 @@ import java.security.GeneralSecurityException;
 final class BackupWriter {
   private final DataOutputStream output;
   private final BackupCipher cipher;
+  private final int keyVersion;
 
-  BackupWriter(OutputStream stream, byte[] masterKey) throws IOException {
+  BackupWriter(OutputStream stream, MasterKey masterKey) throws IOException {
+    keyVersion = masterKey.getVersion();
     output = new DataOutputStream(stream);
     cipher = BackupCipher.createCipher(masterKey);
     output.write(cipher.getHeader());
+  }
+
+  int getKeyVersion() {
+    return keyVersion;
   }
 
   void writeRecord(Message record) throws IOException {

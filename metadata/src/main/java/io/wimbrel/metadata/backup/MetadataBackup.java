@@ -11,6 +11,7 @@ import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.context.NodeContext;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -18,6 +19,7 @@ import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.ExportSnapshotRequest;
+import io.wimbrel.protocol.v1.MasterKeyState;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.RaftServiceGrpc;
 import io.wimbrel.protocol.v1.SnapshotBlock;
@@ -71,7 +73,10 @@ public final class MetadataBackup {
                         Empty.getDefaultInstance()));
     String location = Objects.toString(outputDirectory, context.config().backupDirectory());
     try (var target =
-        BackupTarget.openTarget(location, context.config(), context.credentials().getMasterKey())) {
+        BackupTarget.openTarget(
+            location,
+            context.config(),
+            MasterKeyRing.open(context, MasterKeyState::getDefaultInstance))) {
       return writeBackup(
           context, target, position, outputDirectory == null && !position.getTargetId().isEmpty());
     }
@@ -108,6 +113,7 @@ public final class MetadataBackup {
     if (verified) {
       target.requirePosition(position);
     }
+    target.fetchKey(MasterKeyRing.getActiveVersion(version.getMasterKeys()));
     String name = BackupTarget.getBackupName(startTime);
     long sizeBytes =
         target.writeRecords(
@@ -200,6 +206,9 @@ public final class MetadataBackup {
                 .exportSnapshot(request);
         try {
           for (SnapshotBlock block = readBlock(call); block != null; block = readBlock(call)) {
+            if (!started && groupIndex == MetadataGroups.CLUSTER_GROUP_INDEX) {
+              requireActiveKey(context, writer);
+            }
             started = true;
             writer.writeRecord(
                 BackupBlock.newBuilder()
@@ -225,6 +234,20 @@ public final class MetadataBackup {
     throw Status.UNAVAILABLE
         .withDescription("cannot back up metadata group " + groupIndex + ": " + problem)
         .asRuntimeException();
+  }
+
+  /** A snapshot from after a rotation has host secrets that the previous key must not reveal. */
+  private static void requireActiveKey(NodeContext context, BackupWriter writer) {
+    int activeVersion =
+        MasterKeyRing.getActiveVersion(
+            pollSubscribers(context, Long.MAX_VALUE).getVersion().getMasterKeys());
+    if (activeVersion > writer.getKeyVersion()) {
+      throw Status.UNAVAILABLE
+          .withDescription(
+              "master key version %d became active during a backup with version %d; repeat the backup"
+                  .formatted(activeVersion, writer.getKeyVersion()))
+          .asRuntimeException();
+    }
   }
 
   private static @Nullable SnapshotBlock readBlock(BlockingClientCall<?, SnapshotBlock> call)

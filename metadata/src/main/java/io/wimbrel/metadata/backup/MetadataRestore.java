@@ -8,6 +8,7 @@ import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.raft.RaftRuntime;
 import java.io.ByteArrayOutputStream;
@@ -80,7 +81,7 @@ public final class MetadataRestore {
    * IllegalArgumentException for a request, backup or directory that cannot be used.
    */
   public static Result restoreBackup(
-      Request request, Path dataDirectory, ClusterConfig config, byte[] masterKey)
+      Request request, Path dataDirectory, ClusterConfig config, MasterKeyRing masterKeys)
       throws IOException {
     Path raftDirectory = RaftRuntime.getRaftDirectory(dataDirectory);
     if (DurableFiles.exists(raftDirectory)) {
@@ -100,8 +101,8 @@ public final class MetadataRestore {
             BackupTarget.openTarget(
                 file.map(path -> path.resolveSibling("").toString()).orElse(location),
                 config,
-                masterKey);
-        var configured = BackupTarget.openTarget(config.backupDirectory(), config, masterKey)) {
+                masterKeys);
+        var configured = BackupTarget.openTarget(config.backupDirectory(), config, masterKeys)) {
       var restore = new MetadataRestore(config, request, source, configured, staging);
       Result result =
           file.isPresent()
@@ -110,6 +111,9 @@ public final class MetadataRestore {
       RevocationBackup.restoreRevocations(source, configured, dataDirectory);
       DurableFiles.renamePath(RaftRuntime.getRaftDirectory(staging), raftDirectory);
       return result;
+    } catch (MissingKeyException e) {
+      throw new IllegalArgumentException(
+          e.getMessage() + "; copy the saved file to " + config.credentialsDirectory(), e);
     } finally {
       DurableFiles.deleteTree(staging);
     }

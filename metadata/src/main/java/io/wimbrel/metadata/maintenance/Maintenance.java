@@ -3,7 +3,6 @@ package io.wimbrel.metadata.maintenance;
 import io.grpc.BindableService;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.metadata.maintenance.audit.Auditor;
 import io.wimbrel.metadata.maintenance.audit.WorstChunkChecks;
 import io.wimbrel.metadata.maintenance.context.DuplicatePieces;
@@ -20,6 +19,7 @@ import io.wimbrel.metadata.maintenance.recheck.UnavailableSweep;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.context.NodeContext;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -32,6 +32,7 @@ import io.wimbrel.protocol.v1.ShardHosts;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.InventoryClient;
+import io.wimbrel.transfer.piece.ChunkCodecs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,10 +70,10 @@ public final class Maintenance implements AutoCloseable {
       ClusterView view,
       InventoryClient client,
       HostClient probeClient,
+      MasterKeyRing masterKeys,
       AlertRegistry alerts) {
     ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-    var codecs =
-        new ChunkCodecFactory(node.config().toErasureScheme(), node.credentials().getMasterKey());
+    var codecs = ChunkCodecs.fromMasterKeys(node.config().toErasureScheme(), masterKeys);
     var context =
         new MaintenanceContext(
             node.config(),

@@ -6,6 +6,7 @@ import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ErasureCodeName;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -42,9 +43,15 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
   private final ClusterView view;
   private final AlertRegistry alerts;
   private final HostClient hostClient;
+  private final MasterKeyRing masterKeys;
 
   public ShardRepairService(
-      ClusterConfig config, ClusterView view, AlertRegistry alerts, HostClient hostClient) {
+      ClusterConfig config,
+      ClusterView view,
+      AlertRegistry alerts,
+      HostClient hostClient,
+      MasterKeyRing masterKeys) {
+    this.masterKeys = masterKeys;
     this.view = view;
     this.alerts = alerts;
     this.hostClient = hostClient;
@@ -93,7 +100,9 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
           RepairCoordinator coordinator = getCoordinator(request.getShardId());
           int[] hostIds =
               request.getChunkIndexesCount() == 0 ? new int[0] : coordinator.listHostsToCheck();
-          return coordinator.beginRepairs(request, capacityCheck.findRefusingHosts(hostIds).join());
+          return RepairKeys.addKeys(
+              coordinator.beginRepairs(request, capacityCheck.findRefusingHosts(hostIds).join()),
+              masterKeys);
         });
   }
 

@@ -3,6 +3,7 @@ package io.wimbrel.metadata.shard;
 import static io.wimbrel.metadata.shard.RejectedRequestException.requireRange;
 
 import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.codec.MasterKey;
 import io.wimbrel.codec.ProductMatrixCode;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ChunkCode;
@@ -11,13 +12,12 @@ import io.wimbrel.protocol.v1.NewChunk;
 /** Validates the code and the key material of a new chunk. */
 final class ChunkCodeRules {
   private static final int MAX_SALT_BYTES = 64;
-  private static final int WRAPPED_KEY_BYTES = 40;
 
   private ChunkCodeRules() {}
 
   /** Returns the feature level from which a shard stores chunk. */
   static int getRequiredLevel(NewChunk chunk) {
-    return chunk.getCode() == ChunkCode.CHUNK_CODE_REED_SOLOMON
+    return chunk.getCode() == ChunkCode.CHUNK_CODE_REED_SOLOMON && chunk.getKeyVersion() == 0
         ? FeatureLevels.LEVEL_1
         : FeatureLevels.LEVEL_4;
   }
@@ -28,15 +28,14 @@ final class ChunkCodeRules {
       case CHUNK_CODE_REED_SOLOMON -> {
         requireRange("salt length", chunk.getSalt().size(), 0, MAX_SALT_BYTES);
         requireRange("wrapped_key length", chunk.getWrappedKey().size(), 0, 0);
-        requireRange("key_version", chunk.getKeyVersion(), 0, 0);
       }
       case CHUNK_CODE_PRODUCT_MATRIX -> {
         requireRange("salt length", chunk.getSalt().size(), 0, 0);
         requireRange(
             "wrapped_key length",
             chunk.getWrappedKey().size(),
-            WRAPPED_KEY_BYTES,
-            WRAPPED_KEY_BYTES);
+            MasterKey.WRAPPED_KEY_BYTES,
+            MasterKey.WRAPPED_KEY_BYTES);
         requireProductMatrixScheme(
             context.counters.getDataPieces(), context.counters.getTotalPieces());
       }
@@ -47,8 +46,9 @@ final class ChunkCodeRules {
     if (context.getFeatureLevel() < getRequiredLevel(chunk)) {
       throw new RejectedRequestException(
           "ServiceUnavailable",
-          "%s needs feature level %d, but the shard has level %d",
+          "%s with key_version %d needs feature level %d, but the shard has level %d",
           chunk.getCode(),
+          chunk.getKeyVersion(),
           getRequiredLevel(chunk),
           context.getFeatureLevel());
     }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.wimbrel.codec.MasterKey;
 import io.wimbrel.metadata.backup.v1.BackupBlock;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.raft.RaftRuntime;
 import java.io.ByteArrayInputStream;
@@ -24,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupFileTest {
-  private static final byte[] MASTER_KEY = new byte[32];
+  private static final MasterKey MASTER_KEY = new MasterKey(1, new byte[32]);
   private static final Instant START_TIME = Instant.parse("2027-01-02T03:04:05.678Z");
   private static final ClusterConfig CONFIG = createConfig(1);
 
@@ -33,7 +35,7 @@ class BackupFileTest {
   @Test
   void unpacksEveryGroupOnce() throws IOException {
     byte[] backup = createBackup("1.sst");
-    var reader = new BackupReader(new ByteArrayInputStream(backup), MASTER_KEY);
+    var reader = new BackupReader(new ByteArrayInputStream(backup), _ -> MASTER_KEY);
     assertThat(BackupUnpacker.unpackBackup(reader, directory, CONFIG)).isEqualTo(START_TIME);
     for (int groupIndex = 0; groupIndex < 2; groupIndex++) {
       assertThat(RaftRuntime.getSeedDirectory(directory, groupIndex).resolve("1.sst"))
@@ -61,7 +63,10 @@ class BackupFileTest {
   @Test
   void rejectsOtherMasterKeyShardCountAndEscapingFileName() throws IOException {
     assertRejected(
-        createBackup("1.sst"), CONFIG, Secrets.generateBytes(32), "different master key");
+        createBackup("1.sst"),
+        CONFIG,
+        new MasterKey(1, Secrets.generateBytes(32)),
+        "different master key");
     assertRejected(
         createBackup("1.sst"),
         createConfig(2),
@@ -110,11 +115,12 @@ class BackupFileTest {
           directory.resolve(
               BackupTarget.getBackupName(START_TIME.plus(Duration.ofMinutes(minutes)))));
     }
-    return new BackupTarget(new DirectoryStore(directory), MASTER_KEY);
+    return new BackupTarget(
+        new DirectoryStore(directory), MasterKeyRing.fromKeys(List.of(MASTER_KEY)));
   }
 
   private void assertRejected(
-      byte[] backup, ClusterConfig config, byte[] masterKey, String expectedPattern) {
+      byte[] backup, ClusterConfig config, MasterKey masterKey, String expectedPattern) {
     assertThatThrownBy(() -> restoreBackup(backup, config, masterKey))
         .isInstanceOf(IllegalArgumentException.class)
         .message()
@@ -122,11 +128,14 @@ class BackupFileTest {
     assertThat(directory.toFile().list()).containsExactly("input");
   }
 
-  private void restoreBackup(byte[] backup, ClusterConfig config, byte[] masterKey)
+  private void restoreBackup(byte[] backup, ClusterConfig config, MasterKey masterKey)
       throws IOException {
     String file = Files.write(directory.resolve("input"), backup).toString();
     MetadataRestore.restoreBackup(
-        new MetadataRestore.Request(file, null, true), directory, config, masterKey);
+        new MetadataRestore.Request(file, null, true),
+        directory,
+        config,
+        MasterKeyRing.fromKeys(List.of(masterKey)));
   }
 
   private static byte[] createBackup(String fileName) throws IOException {

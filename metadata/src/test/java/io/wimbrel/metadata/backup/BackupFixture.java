@@ -11,6 +11,7 @@ import io.wimbrel.metadata.fixtures.LocalNodes;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.rpc.NodeResponses;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.Empty;
@@ -92,7 +93,10 @@ final class BackupFixture implements AutoCloseable {
     nodes.stopNode(0);
     DurableFiles.deleteTree(nodes.getDataDirectory(0));
     MetadataRestore.restoreBackup(
-        request, nodes.getDataDirectory(0), client.config(), client.credentials().getMasterKey());
+        request,
+        nodes.getDataDirectory(0),
+        client.config(),
+        MasterKeyRing.readRing(client.config()));
     nodes.startNode(0);
     return ClusterSnapshot.EMPTY.applyUpdate(
         nodes.callCluster(getPollClusterMethod(), PollClusterRequest.getDefaultInstance()));

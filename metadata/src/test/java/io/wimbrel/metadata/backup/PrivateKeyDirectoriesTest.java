@@ -13,6 +13,7 @@ import io.wimbrel.metadata.cluster.v1.BackupPosition;
 import io.wimbrel.metadata.fixtures.LocalNodes;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
@@ -69,7 +70,7 @@ class PrivateKeyDirectoriesTest {
         new MetadataRestore.Request(backupFile, null, true),
         nodes.getDataDirectory(nodeWithoutKeys),
         client.config(),
-        client.credentials().getMasterKey());
+        MasterKeyRing.readRing(client.config()));
     startNodes();
 
     assertThat(

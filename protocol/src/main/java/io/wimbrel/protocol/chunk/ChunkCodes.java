@@ -6,7 +6,6 @@ import io.wimbrel.codec.ErasureCode;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.codec.ProductMatrixCode;
 import io.wimbrel.codec.ReedSolomon;
-import io.wimbrel.codec.WrappedKey;
 import io.wimbrel.protocol.config.ErasureCodeName;
 import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.ChunkRecordOrBuilder;
@@ -40,16 +39,14 @@ public final class ChunkCodes {
     };
   }
 
-  public static ChunkCodec createCodec(ChunkCodecFactory factory, ChunkRecordOrBuilder record) {
+  /** Throws IllegalArgumentException if chunkKey has the wrong length. */
+  public static ChunkCodec createCodec(
+      ChunkCodecFactory factory, ChunkRecordOrBuilder record, byte[] chunkKey) {
     return switch (record.getCode()) {
       case CHUNK_CODE_REED_SOLOMON ->
-          factory.createCodec(
-              record.getChunkId(), record.getSalt().toByteArray(), record.getLength());
+          factory.createReedSolomonCodec(record.getChunkId(), chunkKey, record.getLength());
       case CHUNK_CODE_PRODUCT_MATRIX ->
-          factory.createCodec(
-              record.getChunkId(),
-              new WrappedKey(record.getWrappedKey().toByteArray(), record.getKeyVersion()),
-              record.getLength());
+          factory.createProductMatrixCodec(record.getChunkId(), chunkKey, record.getLength());
       case UNRECOGNIZED -> throw createUnknownCodeException(record.getCode());
     };
   }

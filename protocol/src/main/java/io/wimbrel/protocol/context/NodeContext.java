@@ -46,9 +46,7 @@ public record NodeContext(
     }
     var transport =
         new RpcTransport(
-            role,
-            credentials,
-            new LayoutCheck(LayoutCheck.describeLayout(config, credentials), interceptors));
+            role, credentials, new LayoutCheck(LayoutCheck.describeLayout(config), interceptors));
     return new NodeContext(
         role,
         name,

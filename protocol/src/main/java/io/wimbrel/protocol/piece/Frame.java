@@ -68,6 +68,8 @@ public record Frame(
     RETAIN(9, MAX_LIST_BYTES),
     QUERY_LOAD(10, 0),
     READ_CONTRIBUTIONS(11, 0),
+    BEGIN_KEY_EXCHANGE(12, 0),
+    REPLACE_SECRETS(13, SecretExchange.MAX_PAYLOAD_BYTES),
     SLICE(64, 2 * LinkScheduler.MAX_SLICE_BYTES),
     DATA_SLICE(65, 2 * LinkScheduler.MAX_SLICE_BYTES),
     CREDIT(66, 0),

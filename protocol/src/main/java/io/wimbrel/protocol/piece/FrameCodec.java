@@ -2,6 +2,7 @@ package io.wimbrel.protocol.piece;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -12,6 +13,8 @@ import io.wimbrel.protocol.v1.HostRecord;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +64,9 @@ public final class FrameCodec {
   private final long originNanos = System.nanoTime();
   private final ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
   private int prefixLength;
+  private Supplier<List<ByteString>> acceptedSecrets;
+  private byte[] peerHello = Frame.NO_PAYLOAD;
+  private ByteString secret;
   private @Nullable FrameAuthenticator authenticator;
   private volatile long peerCapabilities = ~0L;
   private long sendTimeNanos;
@@ -88,6 +94,19 @@ public final class FrameCodec {
     this.host = host;
     this.listener = listener;
     hello = Hello.encodeHello(host, nonce, capabilities);
+    secret = host.getSecretKey();
+    acceptedSecrets = () -> List.of(host.getSecretKey());
+  }
+
+  /** Replaces the record's secret by those of source. The peer's first frame selects one. */
+  public void setAcceptedSecrets(Supplier<List<ByteString>> source) {
+    acceptedSecrets = source;
+    secret = source.get().getLast();
+  }
+
+  /** Returns whether the peer has authenticated with a secret that is no longer accepted. */
+  public boolean isSecretRevoked() {
+    return peerSendTimeNanos != 0 && !acceptedSecrets.get().contains(secret);
   }
 
   /** Returns the bytes that each side sends first, without waiting for the other. */
@@ -166,15 +185,40 @@ public final class FrameCodec {
     byte[] content = filled == null ? Frame.NO_PAYLOAD : filled.getContent();
     int length = current.getCoveredLength();
     int offset = filled == null || length == 0 ? 0 : filled.getInputBuffer().position() - length;
-    Side sender = side == Side.CLIENT ? Side.HOST : Side.CLIENT;
-    if (!MessageDigest.isEqual(
-        Arrays.copyOfRange(prefix.array(), TAG_OFFSET, PREFIX_BYTES),
-        requireNonNull(authenticator)
-            .computeTag(sender, prefix.array(), content, offset, length))) {
+    if (!(peerSendTimeNanos == 0
+        ? selectSecret(content, offset, length)
+        : hasValidTag(content, offset, length))) {
       throw new CorruptedFrameException("frame " + current.sequence() + " has an invalid tag");
     }
     peerSendTimeNanos = prefix.getLong(Frame.HEADER_BYTES);
     listener.handleFrame(current, content);
+  }
+
+  /** Returns whether the first frame is authentic under one of the accepted secrets. */
+  private boolean selectSecret(byte[] content, int offset, int length) {
+    for (ByteString candidate : acceptedSecrets.get().reversed()) {
+      if (!candidate.equals(secret)) {
+        secret = candidate;
+        authenticator = createAuthenticator();
+      }
+      if (hasValidTag(content, offset, length)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasValidTag(byte[] content, int offset, int length) {
+    Side sender = side == Side.CLIENT ? Side.HOST : Side.CLIENT;
+    return MessageDigest.isEqual(
+        Arrays.copyOfRange(prefix.array(), TAG_OFFSET, PREFIX_BYTES),
+        requireNonNull(authenticator).computeTag(sender, prefix.array(), content, offset, length));
+  }
+
+  private FrameAuthenticator createAuthenticator() {
+    return side == Side.CLIENT
+        ? new FrameAuthenticator(secret, hello, peerHello)
+        : new FrameAuthenticator(secret, peerHello, hello);
   }
 
   /**
@@ -245,11 +289,8 @@ public final class FrameCodec {
     if (complete) {
       Hello.checkIdentity(prefix, host);
       peerCapabilities = Hello.getCapabilities(prefix);
-      byte[] peerHello = Arrays.copyOf(prefix.array(), HELLO_BYTES);
-      authenticator =
-          side == Side.CLIENT
-              ? new FrameAuthenticator(host.getSecretKey(), hello, peerHello)
-              : new FrameAuthenticator(host.getSecretKey(), peerHello, hello);
+      peerHello = Arrays.copyOf(prefix.array(), HELLO_BYTES);
+      authenticator = createAuthenticator();
     }
     return complete;
   }

@@ -2,6 +2,7 @@ package io.wimbrel.protocol.piece;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.wimbrel.codec.MasterKey;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostsRegistered;
 import java.security.SecureRandom;
@@ -32,6 +33,13 @@ public final class HostIdentities {
     return host.getSecretVersion() == 0
         ? hashSecret(host.getSecretKey())
         : host.getImportedSecretHash();
+  }
+
+  /** Returns whether host may accept a secret from before the master key of activeVersion. */
+  public static boolean acceptsOutdatedSecret(HostRecord host, int activeVersion) {
+    return activeVersion > MasterKey.FIRST_VERSION
+        && !host.getStatus().getRemoved()
+        && (host.getSecretVersion() < activeVersion || host.getAcceptsPreviousSecret());
   }
 
   /** Returns the number that names the host in its log and in trace events. */

@@ -1,6 +1,5 @@
 package io.wimbrel.protocol.rpc;
 
-import com.google.common.hash.Hashing;
 import io.grpc.ClientInterceptor;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -9,9 +8,12 @@ import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
 import io.netty.channel.ChannelPipeline;
+import io.wimbrel.codec.MasterKey;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.Role;
-import io.wimbrel.protocol.security.Credentials;
+import io.wimbrel.protocol.security.MasterKeyFiles;
+import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -24,15 +26,31 @@ public record LayoutCheck(String layout, NetworkInterceptors delegate)
   private static final Metadata.Key<String> LAYOUT_HEADER =
       Metadata.Key.of("wimbrel-layout", Metadata.ASCII_STRING_MARSHALLER);
 
-  /** Describes the settings that cannot change after a cluster is created. It reveals no secret. */
-  public static String describeLayout(ClusterConfig config, Credentials credentials) {
-    String keyId =
-        Hashing.hmacSha256(credentials.getMasterKey())
-            .hashUnencodedChars("key id")
-            .toString()
-            .substring(0, 16);
-    return "shard_count=%d data_pieces=%d total_pieces=%d master_key_id=%s"
-        .formatted(config.shardCount(), config.dataPieces(), config.totalPieces(), keyId);
+  private static final String KEY_ID_PREFIX = " master_key_id=";
+
+  /**
+   * Describes the settings that cannot change after a cluster is created, with the id of the first
+   * master key if credentials_directory has that. It reveals no secret.
+   */
+  public static String describeLayout(ClusterConfig config) {
+    MasterKey firstKey =
+        MasterKeyFiles.readKeys(Path.of(config.credentialsDirectory()))
+            .get(MasterKey.FIRST_VERSION);
+    return "shard_count=%d data_pieces=%d total_pieces=%d%s"
+        .formatted(
+            config.shardCount(),
+            config.dataPieces(),
+            config.totalPieces(),
+            firstKey == null
+                ? ""
+                : KEY_ID_PREFIX + HexFormat.of().toHexDigits(firstKey.computeId()));
+  }
+
+  /** Either side may lack the master key. */
+  private boolean isCompatible(String callerLayout) {
+    return layout.equals(callerLayout)
+        || layout.startsWith(callerLayout + KEY_ID_PREFIX)
+        || callerLayout.startsWith(layout + KEY_ID_PREFIX);
   }
 
   @Override
@@ -59,7 +77,7 @@ public record LayoutCheck(String layout, NetworkInterceptors delegate)
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     String callerLayout = headers.get(LAYOUT_HEADER);
-    if (layout.equals(callerLayout)) {
+    if (callerLayout != null && isCompatible(callerLayout)) {
       return next.startCall(call, headers);
     }
     call.close(

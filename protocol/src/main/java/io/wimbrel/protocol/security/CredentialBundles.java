@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Derives the credentials directory of one node, its bundle, from the operator's. The operator's
@@ -32,10 +33,15 @@ public final class CredentialBundles {
   }
 
   /** Returns the files of the operator's directory that role needs, if they exist. */
-  private static List<String> listSecretFiles(Role role) {
+  private List<String> listSecretFiles(Role role) {
     return switch (role) {
-      case METADATA, ADMIN -> List.of(Credentials.MASTER_KEY_FILE, BACKUP_KEY_FILE);
-      case GATEWAY, WORKER, SCHEDULER -> List.of(Credentials.MASTER_KEY_FILE);
+      case METADATA, ADMIN ->
+          Stream.concat(
+                  MasterKeyFiles.readKeys(directory).keySet().stream()
+                      .map(MasterKeyFiles::getFileName),
+                  Stream.of(BACKUP_KEY_FILE))
+              .toList();
+      case GATEWAY, WORKER, SCHEDULER -> List.of();
       case HOST -> throw new IllegalArgumentException("a host must not receive credentials");
     };
   }

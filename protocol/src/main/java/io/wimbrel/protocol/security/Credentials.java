@@ -2,22 +2,21 @@ package io.wimbrel.protocol.security;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import io.wimbrel.codec.MasterKey;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.Role;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.Collection;
-import java.util.HexFormat;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The content of a credentials directory: the operator's, or the bundle of one node. */
 public final class Credentials {
-  public static final String MASTER_KEY_FILE = "master.key";
+  public static final String MASTER_KEY_FILE = MasterKeyFiles.getFileName(MasterKey.FIRST_VERSION);
   public static final String ADMIN_TOKEN_FILE = "admin.token";
 
   /** Replaces ADMIN_TOKEN_FILE in a bundle, because a node only verifies the token. */
@@ -25,7 +24,6 @@ public final class Credentials {
 
   private static final int SECRET_BYTES = 32;
 
-  private final Path directory;
   private final @Nullable String adminToken;
   private final HashCode adminTokenDigest;
   private final TlsCredentials tls;
@@ -33,12 +31,16 @@ public final class Credentials {
 
   private Credentials(Path directory, TlsCredentials tls) throws IOException {
     this.tls = tls;
-    this.directory = directory;
+
     Path digestFile = directory.resolve(ADMIN_TOKEN_DIGEST_FILE);
     adminToken =
-        DurableFiles.exists(digestFile) ? null : readHexSecret(directory.resolve(ADMIN_TOKEN_FILE));
+        DurableFiles.exists(digestFile)
+            ? null
+            : SecretFiles.readHexSecret(directory.resolve(ADMIN_TOKEN_FILE));
     adminTokenDigest =
-        adminToken == null ? HashCode.fromString(readHexSecret(digestFile)) : hashToken(adminToken);
+        adminToken == null
+            ? HashCode.fromString(SecretFiles.readHexSecret(digestFile))
+            : hashToken(adminToken);
     revocations = new RevocationSet(tls.getAuthorities());
     revocations.loadFile(directory);
   }
@@ -70,7 +72,7 @@ public final class Credentials {
   public static void completeSavedCredentials(
       Path directory, Collection<String> hostNames, Collection<String> requiredNames) {
     try {
-      readHexSecret(directory.resolve(MASTER_KEY_FILE));
+      SecretFiles.readHexSecret(directory.resolve(MASTER_KEY_FILE));
       if (DurableFiles.exists(directory.resolve(CertificateAuthority.CERTIFICATE_FILE))
           && !CertificateAuthority.existsIn(directory)) {
         requireCertifiedNames(directory, requiredNames);
@@ -156,14 +158,6 @@ public final class Credentials {
         "cannot load credentials_directory " + directory + ": " + cause, cause);
   }
 
-  public byte[] getMasterKey() {
-    try {
-      return HexFormat.of().parseHex(readHexSecret(directory.resolve(MASTER_KEY_FILE)));
-    } catch (IOException e) {
-      throw createLoadFailure(directory, e);
-    }
-  }
-
   /** Throws for a bundle. */
   public String getAdminToken() {
     if (adminToken == null) {
@@ -196,14 +190,6 @@ public final class Credentials {
 
   private static HashCode hashToken(String token) {
     return Hashing.sha256().hashString(token, StandardCharsets.UTF_8);
-  }
-
-  private static String readHexSecret(Path file) throws IOException {
-    String text = Files.readString(file).strip();
-    if (!text.matches("\\p{XDigit}{" + 2 * SECRET_BYTES + "}")) {
-      throw new IOException(file + " must contain " + 2 * SECRET_BYTES + " hexadecimal digits");
-    }
-    return text;
   }
 
   private static void writeSecret(Path file) {

@@ -7,9 +7,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 
-/** Writes small files that only their owner can read. */
+/** Reads and writes small files that only their owner can read. */
 public final class SecretFiles {
+  private static final int HEX_SECRET_DIGITS = 64;
+
   private SecretFiles() {}
+
+  /** Returns the hexadecimal digits of a file that holds a 32-byte secret. */
+  static String readHexSecret(Path file) throws IOException {
+    String text = Files.readString(file).strip();
+    if (!text.matches("\\p{XDigit}{" + HEX_SECRET_DIGITS + "}")) {
+      throw new IOException(file + " must contain " + HEX_SECRET_DIGITS + " hexadecimal digits");
+    }
+    return text;
+  }
 
   /** Replaces file atomically and durably, with mode 0600. Creates missing parent directories. */
   public static void writeSecretFile(Path file, byte[] content) {

@@ -63,6 +63,20 @@ class RpcTransportTest {
   }
 
   @Test
+  void acceptsCallerWithoutMasterKeyButNotWithAnother() throws IOException {
+    Path keyFile = directory.resolve("cluster/master.key");
+    Files.writeString(keyFile, "ab".repeat(32));
+    assertThatThrownBy(() -> pauseRepair(openContext("cluster", 3), MetadataClient.DEFAULT_TIMEOUT))
+        .hasMessageContaining("master_key_id");
+    Files.delete(keyFile);
+    assertThatThrownBy(
+            () -> pauseRepair(openContext("cluster", 30), MetadataClient.DEFAULT_TIMEOUT))
+        .hasMessageContaining("shard_count=30");
+    pauseRepair(openContext("cluster", 3), MetadataClient.DEFAULT_TIMEOUT);
+    assertThat(callCount).hasValue(1);
+  }
+
+  @Test
   void rejectsCallerWithOtherLayout() {
     assertThatThrownBy(() -> pauseRepair(openContext("cluster", 4), MetadataClient.DEFAULT_TIMEOUT))
         .hasMessageContaining("shard_count=4");

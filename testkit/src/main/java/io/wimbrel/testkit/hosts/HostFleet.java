@@ -202,6 +202,7 @@ final class HostFleet implements AutoCloseable {
             new InetSocketAddress(bindAddress, spec.getPort()),
             hostsByPort.size(),
             identity,
+            directory.openSecrets(identity),
             handler);
     HostRecord record =
         identity.toBuilder()

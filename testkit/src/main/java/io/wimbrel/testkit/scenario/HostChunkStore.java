@@ -1,9 +1,6 @@
 package io.wimbrel.testkit.scenario;
 
 import com.google.common.base.Suppliers;
-import io.wimbrel.codec.ChunkCodecFactory;
-import io.wimbrel.protocol.chunk.ChunkCodes;
-import io.wimbrel.protocol.chunk.NewChunks;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.link.Priority;
@@ -17,6 +14,7 @@ import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.StoredPiece;
 import io.wimbrel.testkit.cluster.ClusterClient;
+import io.wimbrel.transfer.KeyedChunk;
 import io.wimbrel.transfer.Transfers;
 import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.NettyHostClient;
@@ -39,7 +37,7 @@ final class HostChunkStore implements ChunkStore, AutoCloseable {
   private final ClusterConfig config;
   private final HostClient hostClient;
   private final Transfers transfers;
-  private final ChunkCodecFactory codecs;
+
   private final Set<Integer> outageHostIds;
   private final Supplier<DomainCaps> placementCaps =
       Suppliers.memoize(this::computePlacementCaps)::get;
@@ -51,9 +49,6 @@ final class HostChunkStore implements ChunkStore, AutoCloseable {
 
     hostClient = NettyHostClient.open(client.getContext(), client.getView());
     transfers = Transfers.open(client.getContext(), client.getView(), hostClient);
-    codecs =
-        new ChunkCodecFactory(
-            config.toErasureScheme(), client.getContext().credentials().getMasterKey());
   }
 
   @Override
@@ -118,11 +113,13 @@ final class HostChunkStore implements ChunkStore, AutoCloseable {
 
   private CompletableFuture<NewChunk> writePieces(
       int shardId, long epoch, byte[] plaintext, List<HostRecord> hosts) {
-    NewChunk.Builder chunk = transfers.createChunk(epoch, plaintext.length);
+    KeyedChunk keyedChunk = transfers.createChunk(epoch, plaintext.length);
+    NewChunk.Builder chunk = keyedChunk.chunk();
     RandomGenerator random = ThreadLocalRandom.current();
     int[] indexes = random.ints(0, config.totalPieces()).distinct().limit(hosts.size()).toArray();
     byte[][] pieces =
-        ChunkCodes.createCodec(codecs, NewChunks.createRecord(chunk))
+        keyedChunk
+            .codec()
             .encodePieces(plaintext, Arrays.stream(indexes).mapToLong(index -> 1L << index).sum());
     var writes = new ArrayList<CompletableFuture<StoredPiece>>();
     for (HostRecord host : hosts) {

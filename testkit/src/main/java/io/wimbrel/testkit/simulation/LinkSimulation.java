@@ -1,15 +1,15 @@
 package io.wimbrel.testkit.simulation;
 
 import com.google.common.math.Quantiles;
-import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.wimbrel.codec.WrappedKey;
+import io.wimbrel.codec.MasterKey;
 import io.wimbrel.protocol.chunk.ChunkCodes;
 import io.wimbrel.protocol.chunk.NewChunks;
 import io.wimbrel.protocol.config.ErasureCodeName;
 import io.wimbrel.protocol.config.Ranges;
 import io.wimbrel.protocol.link.Link;
 import io.wimbrel.protocol.v1.ChunkCode;
+import io.wimbrel.protocol.v1.ChunkKey;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.PieceReport;
@@ -85,12 +85,9 @@ public final class LinkSimulation implements EvidenceReporter {
     codecs =
         new SizeOnlyCodecs(
             ChunkCodes.getCode(code, cluster.config.toErasureScheme()), plaintext.length);
-    var chunk = NewChunk.newBuilder().setLength(plaintext.length).setCode(code);
-    if (productMatrix) {
-      WrappedKey key = codecs.generateKey();
-      chunk.setWrappedKey(ByteString.copyFrom(key.bytes())).setKeyVersion(key.masterKeyVersion());
-    }
-    template = chunk.build();
+    ChunkKey key =
+        NewChunks.generateKey(codecs.getMasterKeys().getKey(MasterKey.FIRST_VERSION), code);
+    template = NewChunks.createChunk(0, plaintext.length, code, key).clearChunkId().build();
   }
 
   /**

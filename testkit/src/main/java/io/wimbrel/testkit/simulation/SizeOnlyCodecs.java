@@ -6,7 +6,7 @@ import io.wimbrel.codec.ErasureCode;
 import io.wimbrel.codec.FrameRun;
 import io.wimbrel.codec.PieceLayout;
 import io.wimbrel.codec.ReceivedFrames;
-import io.wimbrel.codec.WrappedKey;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.v1.ChunkRecordOrBuilder;
 import io.wimbrel.transfer.piece.ChunkCodecs;
 import java.util.Arrays;
@@ -16,6 +16,7 @@ import java.util.Arrays;
  * plans, but its pieces have no content, so that full-size chunks need no memory.
  */
 final class SizeOnlyCodecs implements ChunkCodecs, ChunkCodec {
+  private final MasterKeyRing masterKeys = MasterKeyRing.createInsecureRing();
   private final ErasureCode code;
   private final PieceLayout layout;
   private final byte[][] pieces;
@@ -28,12 +29,12 @@ final class SizeOnlyCodecs implements ChunkCodecs, ChunkCodec {
   }
 
   @Override
-  public WrappedKey generateKey() {
-    return new WrappedKey(new byte[40], 1);
+  public MasterKeyRing getMasterKeys() {
+    return masterKeys;
   }
 
   @Override
-  public ChunkCodec createCodec(ChunkRecordOrBuilder record) {
+  public ChunkCodec createCodec(ChunkRecordOrBuilder record, byte[] chunkKey) {
     return this;
   }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
-import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.codec.MasterKey;
 import io.wimbrel.metadata.fixtures.UnreplicatedLog;
 import io.wimbrel.metadata.maintenance.context.DuplicatePieces;
 import io.wimbrel.metadata.maintenance.context.HostRegistry;
@@ -18,6 +18,7 @@ import io.wimbrel.metadata.shard.ShardStateMachine;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.InventoryEntry;
@@ -37,6 +38,7 @@ import io.wimbrel.protocol.v1.PutFilesRequest;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.StoredPiece;
 import io.wimbrel.transfer.host.InventoryClient;
+import io.wimbrel.transfer.piece.ChunkCodecs;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.reflect.InvocationHandler;
 import java.nio.file.Path;
@@ -143,7 +145,10 @@ class CollectionPassBenchmark {
         client,
         client,
         new PieceChecker(
-            client, new ChunkCodecFactory(config.toErasureScheme(), new byte[32]), executor),
+            client,
+            ChunkCodecs.fromMasterKeys(
+                config.toErasureScheme(), MasterKeyRing.createInsecureRing()),
+            executor),
         new AlertRegistry(),
         EventSink.DISABLED,
         directory,
@@ -178,7 +183,7 @@ class CollectionPassBenchmark {
     for (int number = firstChunkNumber; number < firstChunkNumber + CHUNKS_PER_FILE; number++) {
       NewChunk.Builder chunk =
           file.addChunksBuilder().setChunkId(toChunkId(number)).setLength(1).setEpoch(epoch);
-      chunk.setSalt(ByteString.copyFrom(Secrets.generateBytes(ChunkCodecFactory.SALT_BYTES)));
+      chunk.setSalt(ByteString.copyFrom(Secrets.generateBytes(MasterKey.SALT_BYTES)));
       for (int pieceIndex = 0; pieceIndex < config.totalPieces(); pieceIndex++) {
         int hostId = 1 + (number + offsets[number / HOST_COUNT][pieceIndex]) % HOST_COUNT;
         chunk.addPieces(

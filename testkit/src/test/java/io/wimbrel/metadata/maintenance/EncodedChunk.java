@@ -2,49 +2,46 @@ package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import com.google.protobuf.ByteString;
-import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.ReedSolomonCodec;
-import io.wimbrel.codec.WrappedKey;
+import io.wimbrel.protocol.chunk.NewChunks;
+import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.NewChunk;
+import io.wimbrel.transfer.piece.ChunkCodecs;
 import java.util.Arrays;
 import java.util.List;
 
 /** A chunk of zeros that has no locations yet, and its sealed pieces by index. */
 record EncodedChunk(NewChunk chunk, List<byte[]> pieces) {
+  static final MasterKeyRing MASTER_KEYS = MasterKeyRing.createInsecureRing();
+
   /** Encodes the four pieces of a 2-of-4 code, and the fifth that a repair can build. */
-  static EncodedChunk encodeReedSolomon(ChunkCodecFactory codecs, long chunkId, int length) {
-    byte[] salt = new byte[ChunkCodecFactory.SALT_BYTES];
-    ReedSolomonCodec codec = codecs.createCodec(chunkId, salt, length);
+  static EncodedChunk encodeReedSolomon(ChunkCodecs codecs, long chunkId, int length) {
+    NewChunk chunk = createChunk(chunkId, length, ChunkCode.CHUNK_CODE_REED_SOLOMON);
+    var codec = (ReedSolomonCodec) codecs.createCodec(NewChunks.createRecord(chunk));
     byte[][] pieces =
         Arrays.copyOf(codec.encodePieces(new byte[length]), codec.getCode().getMaxPieces());
     assertThatNoException().isThrownBy(() -> codec.rebuildPieces(pieces, 0b0011, 0b10000));
     codec.sealPieces(pieces, 0b11111);
-    return new EncodedChunk(
-        NewChunk.newBuilder()
-            .setChunkId(chunkId)
-            .setSalt(ByteString.copyFrom(salt))
-            .setLength(length)
-            .build(),
-        Arrays.asList(pieces));
+    return new EncodedChunk(chunk, Arrays.asList(pieces));
   }
 
   /** Encodes the 30 pieces of an upload. */
-  static EncodedChunk encodeProductMatrix(ChunkCodecFactory codecs, long chunkId) {
+  static EncodedChunk encodeProductMatrix(ChunkCodecs codecs, long chunkId) {
     byte[] plaintext = new byte[3000];
-    WrappedKey key = codecs.generateKey();
+    NewChunk chunk = createChunk(chunkId, plaintext.length, ChunkCode.CHUNK_CODE_PRODUCT_MATRIX);
     return new EncodedChunk(
-        NewChunk.newBuilder()
-            .setChunkId(chunkId)
-            .setCode(ChunkCode.CHUNK_CODE_PRODUCT_MATRIX)
-            .setWrappedKey(ByteString.copyFrom(key.bytes()))
-            .setKeyVersion(key.masterKeyVersion())
-            .setLength(plaintext.length)
-            .build(),
+        chunk,
         Arrays.asList(
             codecs
-                .createCodec(chunkId, key, plaintext.length)
+                .createCodec(NewChunks.createRecord(chunk))
                 .encodePieces(plaintext, (1L << 30) - 1)));
+  }
+
+  private static NewChunk createChunk(long chunkId, int length, ChunkCode code) {
+    return NewChunks.createChunk(
+            0, length, code, NewChunks.generateKey(MASTER_KEYS.getKey(1), code))
+        .setChunkId(chunkId)
+        .build();
   }
 }

@@ -6,7 +6,6 @@ import com.google.common.collect.Comparators;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.metadata.fixtures.UnreplicatedLog;
 import io.wimbrel.metadata.maintenance.audit.Auditor;
 import io.wimbrel.metadata.maintenance.audit.WorstChunkChecks;
@@ -65,6 +64,7 @@ import io.wimbrel.testkit.hosts.v1.HostState;
 import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.InventoryClient;
 import io.wimbrel.transfer.host.NettyHostClient;
+import io.wimbrel.transfer.piece.ChunkCodecs;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -139,7 +139,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
   private final NettyHostClient client = new NettyHostClient(eventLoops, NetworkInterceptors.NONE);
-  private final ChunkCodecFactory codecs;
+  private final ChunkCodecs codecs;
   private final List<byte[]> commands = new ArrayList<>();
   private volatile ClusterSnapshot snapshot = ClusterSnapshot.EMPTY;
   private ShardStateMachine stateMachine;
@@ -151,7 +151,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
 
   MaintenanceFixture(Path directory, ClusterConfig config) {
     this.config = config;
-    codecs = new ChunkCodecFactory(config.toErasureScheme(), new byte[32]);
+    codecs = ChunkCodecs.fromMasterKeys(config.toErasureScheme(), EncodedChunk.MASTER_KEYS);
     this.directory = directory;
     process =
         LocalHostProcess.start(

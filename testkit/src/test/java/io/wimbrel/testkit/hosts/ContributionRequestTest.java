@@ -40,8 +40,9 @@ class ContributionRequestTest {
   @ParameterizedTest
   @ValueSource(ints = {3000, 655_360, 7_864_320})
   void servesContributionsThatVerifyUnlessTheHostIsCorrupt(int chunkLength) {
-    var factory = new ChunkCodecFactory(ProductMatrixCode.SCHEME, new byte[32]);
-    ChunkCodec codec = factory.createCodec(1, factory.generateKey(), chunkLength);
+    var factory = new ChunkCodecFactory(ProductMatrixCode.SCHEME);
+    ChunkCodec codec =
+        factory.createProductMatrixCodec(1, new byte[ChunkCodecFactory.KEY_BYTES], chunkLength);
     byte[] piece = codec.encodePieces(createPiece(1, chunkLength), 1L << PIECE_INDEX)[PIECE_INDEX];
     fixture.writePiece(host, 1, 1, piece).join();
 

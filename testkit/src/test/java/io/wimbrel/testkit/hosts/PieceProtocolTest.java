@@ -75,8 +75,8 @@ class PieceProtocolTest {
   void opensOnlyTheExactPieceWhileItArrives() {
     for (int length : new int[] {65_529, 131_064, 3_000_000}) {
       ReedSolomonCodec codec =
-          new ChunkCodecFactory(new ErasureScheme(1, 2), new byte[32])
-              .createCodec(1, new byte[0], length);
+          new ChunkCodecFactory(new ErasureScheme(1, 2))
+              .createReedSolomonCodec(1, new byte[ChunkCodecFactory.KEY_BYTES], length);
       byte[] plaintext = createPiece(length, length);
       byte[] sealed = codec.encodePieces(plaintext)[0];
       codec.getCipher().sealPiece(0, sealed);

@@ -16,6 +16,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The connections and timeouts of one event loop. It takes all submitted calls before it flushes,
@@ -105,7 +106,7 @@ final class CallDispatcher {
   /** Closes the connections to the selected hosts, and fails their calls. Thread-safe. */
   void closeConnections(Predicate<HostRecord> selected, String cause) {
     executeTask(() ->
-        connections.values().stream()
+        Stream.concat(connections.values().stream(), busyConnections.stream())
             .filter(connection -> selected.test(connection.getHost()))
             .toList()
             .forEach(connection -> connection.close(HostException.Code.UNREACHABLE, cause)));
@@ -183,10 +184,17 @@ final class CallDispatcher {
     if (connection != null && !connection.getHost().getAddress().equals(host.getAddress())) {
       connection.close(HostException.Code.UNREACHABLE, "the host's address changed");
       connection = null;
+    } else if (connection != null
+        && host.getVersion() > connection.getHost().getVersion()
+        && !host.getSecretKey().equals(connection.getHost().getSecretKey())) {
+      connection.markSuperseded();
+      busyConnections.add(connection);
+      connection = null;
     }
     if (connection == null) {
       connection =
-          new HostConnection(host, () -> clockNanos, () -> connections.remove(host.getIdentity()));
+          new HostConnection(
+              host, () -> clockNanos, closing -> connections.remove(host.getIdentity(), closing));
       connections.put(host.getIdentity(), connection);
       connection.openChannel(eventLoop, network);
     }

@@ -103,7 +103,8 @@ final class HostCall<T> extends CompletableFuture<T> {
           response.type() == Frame.Type.DATA
               ? response.payloadLength() <= request.secondArgument()
               : response.type() != Frame.Type.OK;
-      case PROBE, QUERY_LOAD, WRITE -> response.type() != Frame.Type.DATA && !response.isSliced();
+      case PROBE, QUERY_LOAD, WRITE, BEGIN_KEY_EXCHANGE, REPLACE_SECRETS ->
+          response.type() != Frame.Type.DATA && !response.isSliced();
       default -> response.type() != Frame.Type.DATA;
     };
   }

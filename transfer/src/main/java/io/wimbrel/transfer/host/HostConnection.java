@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Sessi
 
   private final HostRecord host;
   private final LongSupplier clock;
-  private final Runnable closeListener;
+  private final Consumer<HostConnection> closeListener;
   private final Queue<HostCall<?>> controlCalls = new ArrayDeque<>(2);
   private final Queue<HostCall<?>> queuedCalls =
       new PriorityQueue<>(
@@ -68,9 +69,10 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Sessi
 
   private long busyTimeNanos;
   private boolean sending;
+  private boolean superseded;
   private boolean closed;
 
-  HostConnection(HostRecord host, LongSupplier clock, Runnable closeListener) {
+  HostConnection(HostRecord host, LongSupplier clock, Consumer<HostConnection> closeListener) {
     this.host = host;
     this.clock = clock;
     this.closeListener = closeListener;
@@ -170,7 +172,15 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Sessi
     if (clockNanos >= nextScanNanos) {
       scanCalls(clockNanos);
     }
+    if (superseded && !hasCalls()) {
+      close(HostException.Code.UNREACHABLE, "the host's secret changed");
+    }
     return hasCalls();
+  }
+
+  /** Makes {@link #expireCalls} close the connection once its calls have ended. */
+  void markSuperseded() {
+    superseded = true;
   }
 
   private void scanCalls(long clockNanos) {
@@ -226,7 +236,7 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Sessi
       return;
     }
     closed = true;
-    closeListener.run();
+    closeListener.accept(this);
     if (session != null) {
       session.closeAllStreams();
     }

@@ -1,5 +1,6 @@
 package io.wimbrel.transfer.host;
 
+import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
@@ -20,6 +21,7 @@ import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.piece.ProbeAnswer;
+import io.wimbrel.protocol.piece.SecretExchange;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.UsageKind;
@@ -271,6 +273,24 @@ public final class NettyHostClient implements InventoryClient {
       Duration timeout) {
     return changePieces(
         Frame.Type.EXPIRE, host, shardId, pieces, retention.toSeconds(), dryRun ? 1 : 0, timeout);
+  }
+
+  /** Returns the public key for {@link #replaceSecrets}, which invalidates all earlier ones. */
+  public CompletableFuture<byte[]> beginKeyExchange(HostRecord host, Duration timeout) {
+    return sendSecretRequest(Frame.Type.BEGIN_KEY_EXCHANGE, host, Frame.NO_PAYLOAD, timeout);
+  }
+
+  /** Completes once host durably accepts only secrets, and has begun to close other connections. */
+  public CompletableFuture<?> replaceSecrets(
+      HostRecord host, byte[] publicKey, List<ByteString> secrets, Duration timeout) {
+    return sendSecretRequest(
+        Frame.Type.REPLACE_SECRETS, host, SecretExchange.sealSecrets(publicKey, secrets), timeout);
+  }
+
+  private CompletableFuture<byte[]> sendSecretRequest(
+      Frame.Type type, HostRecord host, byte[] payload, Duration timeout) {
+    var request = new Frame(type, Priority.CLIENT, 0, Frame.NO_KEY, 0, 0, payload.length);
+    return startCall(host, request, payload, timeout, (_, answer) -> answer);
   }
 
   @Override

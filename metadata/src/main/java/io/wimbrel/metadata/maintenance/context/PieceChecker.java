@@ -2,11 +2,9 @@ package io.wimbrel.metadata.maintenance.context;
 
 import com.google.common.collect.Lists;
 import io.wimbrel.codec.ChunkCodec;
-import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.FrameRun;
 import io.wimbrel.codec.PieceLayout;
 import io.wimbrel.metadata.shard.Shard;
-import io.wimbrel.protocol.chunk.ChunkCodes;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -15,6 +13,7 @@ import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.HostException;
 import io.wimbrel.transfer.host.InventoryClient;
+import io.wimbrel.transfer.piece.ChunkCodecs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +45,10 @@ public final class PieceChecker {
     CORRUPT,
     /** The request failed without evidence about the piece. */
     UNKNOWN,
-    /** The key in the record is damaged, which says nothing about the piece or its host. */
+    /**
+     * The key in the record is damaged, or this node lacks its master key, which says nothing about
+     * the piece or its host.
+     */
     INVALID_KEY;
 
     public boolean isBad() {
@@ -55,10 +57,10 @@ public final class PieceChecker {
   }
 
   private final InventoryClient client;
-  private final ChunkCodecFactory codecs;
+  private final ChunkCodecs codecs;
   private final Executor executor;
 
-  public PieceChecker(InventoryClient client, ChunkCodecFactory codecs, Executor executor) {
+  public PieceChecker(InventoryClient client, ChunkCodecs codecs, Executor executor) {
     this.client = client;
     this.codecs = codecs;
     this.executor = executor;
@@ -110,7 +112,7 @@ public final class PieceChecker {
   public Optional<String> findKeyProblem(ChunkRecord record) {
     try {
       if (!record.getWrappedKey().isEmpty()) {
-        ChunkCodes.createCodec(codecs, record);
+        codecs.createCodec(record);
       }
       return Optional.empty();
     } catch (IllegalArgumentException e) {
@@ -219,7 +221,7 @@ public final class PieceChecker {
 
   private @Nullable ChunkCodec tryCreateCodec(PieceLocation piece) {
     try {
-      return ChunkCodes.createCodec(codecs, piece.record());
+      return codecs.createCodec(piece.record());
     } catch (IllegalArgumentException e) {
       LOG.error(
           "Shard {} cannot check chunk index {}: {}",
