@@ -42,7 +42,9 @@ class AwsSdkIT {
 
   private final String bucket = "bucket-" + UUID.randomUUID();
   private final Subscriber subscriber = cluster.getClient().createSubscriber(bucket);
-  @AutoClose private final S3Client client = configureClient(S3Client.builder()).build();
+
+  @AutoClose
+  private final S3Client client = configureClient(S3Client.builder(), cluster, subscriber).build();
 
   @BeforeAll
   static void startCluster() {
@@ -95,7 +97,9 @@ class AwsSdkIT {
     Path file = createRandomFile(20);
     List<Integer> hostIds = List.of(1, 2, 3, 4);
     try (S3AsyncClient multipartClient =
-        configureClient(S3AsyncClient.builder()).multipartEnabled(true).build()) {
+        configureClient(S3AsyncClient.builder(), cluster, subscriber)
+            .multipartEnabled(true)
+            .build()) {
       assertThat(
               multipartClient
                   .putObject(request -> request.bucket(bucket).key("parts"), file)
@@ -144,7 +148,8 @@ class AwsSdkIT {
     assertThat(cluster.getClient().countMismatches()).isZero();
   }
 
-  private <B extends S3BaseClientBuilder<B, ?>> B configureClient(B builder) {
+  static <B extends S3BaseClientBuilder<B, ?>> B configureClient(
+      B builder, LocalCluster cluster, Subscriber subscriber) {
     var credentials =
         AwsBasicCredentials.create(subscriber.getAccessKeyId(), subscriber.getSecretAccessKey());
     return builder

@@ -110,12 +110,16 @@ final class LifecycleOperations {
   }
 
   private static void parseFilter(XmlElement filter, LifecycleRule.Builder rule) {
-    if (rule.getLegacyPrefix() || filter.children().size() > 1) {
-      throw S3Error.MALFORMED_XML.createException(
-          "a rule must have either a Prefix or a Filter, which combines conditions only with And");
+    if (rule.getLegacyPrefix()) {
+      throw S3Error.MALFORMED_XML.createException("a rule must not have both Prefix and Filter");
     }
+    // Clients also list several conditions without And.
     XmlElement conditions =
-        filter.findChild("And").orElse(filter).checkChildNames("Prefix", GREATER_THAN, LESS_THAN);
+        filter
+            .findChild("And")
+            .filter(_ -> filter.children().size() == 1)
+            .orElse(filter)
+            .checkChildNames("Prefix", GREATER_THAN, LESS_THAN);
     conditions.findText("Prefix").ifPresent(rule::setPrefix);
     findInteger(conditions, GREATER_THAN, Long.MAX_VALUE).ifPresent(rule::setSizeGreaterThan);
     findInteger(conditions, LESS_THAN, Long.MAX_VALUE).ifPresent(rule::setSizeLessThan);

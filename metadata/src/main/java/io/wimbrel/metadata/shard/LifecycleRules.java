@@ -95,7 +95,8 @@ record LifecycleRules(List<LifecycleRule> rules, long dayMs) {
         .filter(rule -> !rule.hasSizeLessThan() || size < rule.getSizeLessThan());
   }
 
+  /** Rounds up to a second, the resolution of the time that clients are told. */
   private long addDays(long startMs, int dayCount) {
-    return dayCount == 0 ? NEVER : startMs + dayCount * dayMs;
+    return dayCount == 0 ? NEVER : Math.ceilDiv(startMs + dayCount * dayMs, 1000) * 1000;
   }
 }
