@@ -9,6 +9,7 @@ One machine cannot answer these, because it has neither 5,000 links nor real TCP
 3. On 70 host machines: why do a quarter of the repairs at 19 pieces still take whole pieces at full size, while the slow links have room?
 4. On 500 machines again: what do the three outages take without the profiler, with batched control messages and the faster detection?
 5. On 36 host machines: why does the first wave of a replayed outage take whole pieces and leave the slow links idle, which requests do its last repairs wait for, and do hosts now keep their rates through a failover?
+6. On 36 host machines again: do [the changes to the first wave](first-wave.md) gain as much with real TCP as in simulation?
 
 The machines, links and halved bytes are those of [the baseline](full-size-baseline.md), which took 106.4 s. Smaller runs keep its ratios, so their limits are the same. No more than 500 machines were requested. Every figure is one run. All clusters together used 814 core-hours.
 

@@ -5,6 +5,7 @@ import io.wimbrel.codec.PieceLayout;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.codec.SourceCosts;
 import io.wimbrel.protocol.link.DiskLoad;
+import io.wimbrel.protocol.link.TrafficClass;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -26,6 +27,12 @@ final class DownloadCosts implements SourceCosts {
 
   /** Spreads load among equal hosts. */
   private static final int JITTER_NANOS = 1024;
+
+  /**
+   * The repairs of an outage begin together and do not see each other's requests. So a shorter
+   * backlog does not show that a link has room; see journal/first-wave.md.
+   */
+  private static final long MIN_URGENT_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** Predicts a request for byteCount bytes of a piece. */
   interface Predictor {
@@ -51,6 +58,7 @@ final class DownloadCosts implements SourceCosts {
   private final FrameSets expectedFrames;
   private final Sources sources;
   private final Predictor predictor;
+  private final long minBacklogNanos;
   private final RandomGenerator random;
 
   DownloadCosts(
@@ -58,11 +66,13 @@ final class DownloadCosts implements SourceCosts {
       FrameSets expectedFrames,
       Sources sources,
       Predictor predictor,
+      TrafficClass trafficClass,
       RandomGenerator random) {
     this.layout = layout;
     this.expectedFrames = expectedFrames;
     this.sources = sources;
     this.predictor = predictor;
+    minBacklogNanos = trafficClass == TrafficClass.URGENT_REPAIR ? MIN_URGENT_BACKLOG_NANOS : 0;
     this.random = random;
   }
 
@@ -92,7 +102,9 @@ final class DownloadCosts implements SourceCosts {
       int diskBytes = computed ? layout.getSealedBytes() : byteCount;
       DiskLoad disk = prediction.disk();
       return RepairCosts.computeSourceCost(
-              (double) prediction.linkNanos(), byteCount, nanos + prediction.backlogNanos())
+              (double) prediction.linkNanos(),
+              byteCount,
+              nanos + Math.max(minBacklogNanos, prediction.backlogNanos()))
           + RepairCosts.computeSourceCost(
               disk.computeReadNanos(diskBytes),
               DiskLoad.SEEK_BYTES + diskBytes,

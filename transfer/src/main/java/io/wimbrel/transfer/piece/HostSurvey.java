@@ -218,8 +218,8 @@ final class HostSurvey {
 
   /**
    * A host that does not know its rate counts as fast, so that a transfer measures it. For a
-   * repair's reads it counts as slow, because thousands that begin together would overload a slow
-   * host.
+   * repair's reads it gets the lower quartile: thousands that begin together would overload a slow
+   * host, but the slowest links are the first to be measured.
    */
   private long getBytesPerSecond(LinkLoad load) {
     if (load.bytesPerSecond() > 0) {
@@ -228,7 +228,10 @@ final class HostSurvey {
     if (knownBytesPerSecond.size() < MIN_SAMPLE_COUNT) {
       return DEFAULT_BYTES_PER_SECOND;
     }
-    return knownBytesPerSecond.getLong(isRepairRead() ? 1 : knownBytesPerSecond.size() - 2);
+    return knownBytesPerSecond.getLong(
+        isRepairRead()
+            ? Math.max(1, knownBytesPerSecond.size() / 4)
+            : knownBytesPerSecond.size() - 2);
   }
 
   private boolean isRepairRead() {

@@ -212,6 +212,7 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
             unansweredMask,
             goal instanceof DownloadGoal.Read ? directMask : 0),
         (index, byteCount) -> survey.predictRequest(hosts[index], byteCount, nowNanos),
+        priority.trafficClass(),
         context.random().get());
   }
 

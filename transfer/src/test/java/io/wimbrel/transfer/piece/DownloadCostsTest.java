@@ -10,6 +10,7 @@ import io.wimbrel.codec.FrameSets;
 import io.wimbrel.codec.PieceLayout;
 import io.wimbrel.codec.ProductMatrixCode;
 import io.wimbrel.codec.RepairGoal;
+import io.wimbrel.protocol.link.TrafficClass;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +59,21 @@ class DownloadCostsTest {
   }
 
   @Test
+  void urgentRepairSkipsAnIdleSlowSourceInsteadOfOneWithAShortBacklog() {
+    DownloadPlan plan =
+        planRepair(
+            0,
+            (index, byteCount) -> {
+              long linkNanos = (index == 0 ? 125L : 20L) * byteCount;
+              long backlogNanos = index == 0 ? 0 : TimeUnit.MILLISECONDS.toNanos(200);
+              long nanos = linkNanos + backlogNanos;
+              return new HostSurvey.Prediction(nanos, nanos, linkNanos, linkNanos, backlogNanos);
+            });
+
+    assertThat(FrameRun.getPieceMask(plan.runs())).isEqualTo(SOURCE_MASK & ~1);
+  }
+
+  @Test
   void repairWithoutSurveyTakesContributionsAlthoughRoundTripsDominate() {
     var costs =
         createCosts(
@@ -90,6 +106,7 @@ class DownloadCostsTest {
 
   private static DownloadCosts createCosts(
       DownloadCosts.Sources sources, DownloadCosts.Predictor predictor) {
-    return new DownloadCosts(LAYOUT, new FrameSets(30), sources, predictor, new Random(1));
+    return new DownloadCosts(
+        LAYOUT, new FrameSets(30), sources, predictor, TrafficClass.URGENT_REPAIR, new Random(1));
   }
 }

@@ -12,6 +12,7 @@ import io.wimbrel.codec.PieceLayout;
 import io.wimbrel.codec.ProductMatrixCode;
 import io.wimbrel.codec.ReedSolomon;
 import io.wimbrel.codec.RepairGoal;
+import io.wimbrel.protocol.link.TrafficClass;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +43,7 @@ class DrainPlanTest {
                 return new HostSurvey.Prediction(
                     linkNanos + backlogNanos, 0, 0, linkNanos, backlogNanos);
               },
+              TrafficClass.REPAIR,
               new Random(1));
 
       DownloadPlan plan =

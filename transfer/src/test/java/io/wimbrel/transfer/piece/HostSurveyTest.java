@@ -57,6 +57,20 @@ class HostSurveyTest {
   }
 
   @Test
+  void repairReadAssumesTheLowerQuartileForAnUnknownRate() {
+    HostTracker hosts = createHosts(17);
+    var survey = new HostSurvey(Direction.READ, TrafficClass.URGENT_REPAIR);
+    survey.openSurvey(17, 10, 1000, 0);
+    for (int hostId = 1; hostId <= 17; hostId++) {
+      var load = new LinkLoad(0, (hostId - 1) * 1000L);
+      survey.recordAnswer(hosts.findHost(hostId), new HostSurvey.Answer(load, 0, 0));
+    }
+
+    assertThat(survey.predictRequest(hosts.findHost(1), 5000, 0).nanos())
+        .isEqualTo(MILLISECONDS.toNanos(1000));
+  }
+
+  @Test
   void oneSilentHostDoesNotProlongASurveyWithoutSpareCandidates() {
     HostTracker hosts = createHosts(30);
     var survey = new HostSurvey(Direction.WRITE, TrafficClass.CLIENT);
