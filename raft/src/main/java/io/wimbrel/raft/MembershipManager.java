@@ -3,7 +3,6 @@ package io.wimbrel.raft;
 import com.google.common.collect.Lists;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.Sites;
-import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * On a leader: makes the replicas on the placed nodes the group's voters, and returns leadership to
- * the preferred node. It sends nothing while both already hold. Not thread-safe.
+ * On a leader: makes the replicas on the placed nodes the group's voters, and runs the {@link
+ * LeadershipBalancer}. It sends nothing while neither has work. Not thread-safe.
  *
  * <p>It also removes a dead voter while one more fault would stop the group: one of three, or one
  * of two among five. The majority keeps its size, and the others can restart without that answer.
@@ -27,17 +26,17 @@ final class MembershipManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipManager.class);
 
   private final RaftGroup group;
+  private final LeadershipBalancer leadership;
 
   /** When each voter that does not answer this leader was first found so. */
   private final Map<String, Long> firstMissNanosByVoter = new HashMap<>();
 
   private CompletableFuture<Void> voterChange = CompletableFuture.completedFuture(null);
   private long lastSurveyNanos = System.nanoTime();
-  private long caughtUpSinceNanos = System.nanoTime();
-  private long previousAppliedIndex;
 
   MembershipManager(RaftGroup group) {
     this.group = group;
+    leadership = new LeadershipBalancer(group);
   }
 
   boolean isChangingVoters() {
@@ -48,7 +47,7 @@ final class MembershipManager {
     long nowNanos = System.nanoTime();
     if (!node.isLeader()) {
       firstMissNanosByVoter.clear();
-      caughtUpSinceNanos = nowNanos;
+      leadership.restartDelay();
     } else if (isChangingVoters()) {
       // The library notices that a replica has caught up only when it acknowledges an append.
       node.appendEmptyEntry();
@@ -63,10 +62,10 @@ final class MembershipManager {
     List<String> voterIds = node.listVoterIds();
     List<Endpoint> responsiveNodes = node.listResponsiveVoters();
     recordSilentVoters(voterIds, responsiveNodes);
-    boolean preferred = placement.getFirst().equals(group.context().listenAddress());
-    if (preferred
+    if (!leadership.mayTransferLeadership()
         && voterIds.size() == placement.size()
         && responsiveNodes.containsAll(placement)) {
+      leadership.restartDelay();
       return;
     }
     GroupSurvey survey = group.queryPlacedNodes(placement).orElse(null);
@@ -92,10 +91,10 @@ final class MembershipManager {
             : chosenIds;
     if (!Set.copyOf(targetIds).equals(Set.copyOf(voterIds))) {
       LOGGER.info("Changing the voters of {} from {} to {}", group.name(), voterIds, targetIds);
-      caughtUpSinceNanos = System.nanoTime();
+      leadership.restartDelay();
       voterChange = node.changeVoters(targetIds);
-    } else if (!preferred) {
-      balanceLeadership(node, survey);
+    } else {
+      leadership.balanceLeadership(node, survey);
     }
   }
 
@@ -176,27 +175,5 @@ final class MembershipManager {
           voterId -> idsByNode.putIfAbsent(ReplicaStatuses.getAddress(voterId), voterId));
     }
     return List.copyOf(idsByNode.values());
-  }
-
-  /**
-   * The preferred replica is caught up while it has applied what any had at the previous survey.
-   */
-  private void balanceLeadership(RaftNode<?> node, GroupSurvey survey) {
-    ReplicaStatus preferred = survey.replicas().get(group.getPlacement().getFirst());
-    long nowNanos = System.nanoTime();
-    if (preferred == null
-        || preferred.getStateCorrupt()
-        || preferred.getLeaderId().isEmpty()
-        || preferred.getAppliedIndex() < previousAppliedIndex) {
-      caughtUpSinceNanos = nowNanos;
-    } else if (nowNanos - caughtUpSinceNanos > group.settings().rebalanceDelay().toNanos()) {
-      caughtUpSinceNanos = nowNanos;
-      node.transferLeadership(preferred.getReplicaId());
-    }
-    previousAppliedIndex =
-        survey.replicas().values().stream()
-            .mapToLong(ReplicaStatus::getAppliedIndex)
-            .max()
-            .orElse(0);
   }
 }

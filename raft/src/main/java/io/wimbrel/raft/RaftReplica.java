@@ -184,7 +184,8 @@ final class RaftReplica<R> implements ReplicatedLog<R> {
       return closedStatus;
     }
     try {
-      ReplicaStatus.Builder status = closedStatus.toBuilder();
+      ReplicaStatus.Builder status =
+          closedStatus.toBuilder().setTimerDelayMicros(group.getTimerDelayMicros());
       current.describeNode(status, syncLog);
       return status.build();
     } catch (IllegalStateException nodeStopped) {

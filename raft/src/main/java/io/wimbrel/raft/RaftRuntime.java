@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /** The Raft replicas of one metadata node. Thread-safe. */
 public final class RaftRuntime implements AutoCloseable {
@@ -34,6 +36,7 @@ public final class RaftRuntime implements AutoCloseable {
 
   private final NodeContext context;
   private final AlertRegistry alerts;
+  private final Supplier<Duration> timerDelay;
   private final RaftSettings settings;
   private final Map<Integer, RaftReplica<?>> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, ReplicaSupervisor<?>> supervisors = new ConcurrentHashMap<>();
@@ -46,10 +49,15 @@ public final class RaftRuntime implements AutoCloseable {
       Executors.newCachedThreadPool(new DefaultThreadFactory("raft-callback", true));
 
   public RaftRuntime(NodeContext context, AlertRegistry alerts) {
-    this(context, alerts, RaftSettings.DEFAULT);
+    this(context, alerts, TimerDelayMeter.INSTANCE::getMeanDelay, RaftSettings.DEFAULT);
   }
 
-  RaftRuntime(NodeContext context, AlertRegistry alerts, RaftSettings settings) {
+  RaftRuntime(
+      NodeContext context,
+      AlertRegistry alerts,
+      Supplier<Duration> timerDelay,
+      RaftSettings settings) {
+    this.timerDelay = timerDelay;
     this.context = context;
     this.alerts = alerts;
     this.settings = settings;
@@ -131,7 +139,7 @@ public final class RaftRuntime implements AutoCloseable {
     if (replicas.containsKey(groupIndex)) {
       throw new IllegalArgumentException("groupIndex " + groupIndex + " is already started");
     }
-    var group = new RaftGroup(groupName, groupIndex, context, settings, executor);
+    var group = new RaftGroup(groupName, groupIndex, context, settings, executor, timerDelay);
     if (stateMachine.getAppliedIndex() > 0 && !DurableFiles.exists(group.getPaths().record())) {
       throw new IllegalArgumentException(
           "%s has state for %s but %s is missing; empty the directory to rejoin"

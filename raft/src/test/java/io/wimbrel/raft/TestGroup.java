@@ -70,6 +70,9 @@ final class TestGroup implements AutoCloseable {
   /** The nodes from which a vote request has arrived. */
   final Set<Integer> candidateNodes = ConcurrentHashMap.newKeySet();
 
+  /** The timer delay that each node reports; 0 by default. */
+  final Map<Integer, Duration> timerDelays = new ConcurrentHashMap<>();
+
   private final Path directory;
   private final RaftSettings settings;
   private final List<Endpoint> addresses = new ArrayList<>();
@@ -151,7 +154,9 @@ final class TestGroup implements AutoCloseable {
               EventSink.DISABLED,
               new PartitionInterceptors(index));
       var alerts = new AlertRegistry();
-      var runtime = new RaftRuntime(context, alerts, settings);
+      var runtime =
+          new RaftRuntime(
+              context, alerts, () -> timerDelays.getOrDefault(index, Duration.ZERO), settings);
       var state =
           new ListStateMachine(RaftRuntime.getStateDirectory(getDataDirectory(index), "test"));
       members.put(
