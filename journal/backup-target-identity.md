@@ -22,6 +22,6 @@ The change time would also expose a copy, but `chown -R` alters it.
 
 - A cluster has one target. Nodes with private directories used to write a backup each; now the others raise an alert, and cannot back up while they lead.
 - A moved target needs `--new-target`, and a restore from a copy needs `--allow-revoked-keys`, even if the copy is current.
-- With every node lost, three stale targets still pass: a file system snapshot rolled back in place, the original after `--new-target`, and a directory of an earlier release, which has no identity.
+- With every node lost, three stale targets still pass: a file system snapshot rolled back in place, the original after `--new-target`, and a directory of an earlier release, which has no identity. [Their age now exposes them](stale-backup-targets.md).
 
 The three expected failures are now `earlierCopyBelowMountPointDoesNotReplaceVolume`, `nodeThatNeverSawTheVolumeRefusesItsMountPoint` and `recoveryNeedsVolumeThatHangs`.

@@ -24,6 +24,10 @@ A cap of 20 remains where fewer than 12 hosts outside accept pieces, or levels c
 
 Counting offline pieces toward the cap would send nearly all repair writes to the smaller domain. Instead, a repair reuses the indexes of as many offline pieces as could bring the domain above 18. Those pieces no longer count when their hosts return, so a domain at its cap has the repair traffic of `host_return_timeout_s: 0`. Domains with a cap of 10 are unaffected.
 
+## Result
+
+One run on a shared machine had 101 of 150 hosts in one region and about 1,400 chunks. Twice, 15 random hosts went offline for 15 s, and then 8 for good. Every guarantee held, and `impact --region` found no unavailable chunk in any of 12 samples. The previous rule was not run.
+
 ## Open
 
 A chunk at risk is repaired into spare indexes, which replace no offline piece. If those hosts return, the domain can exceed 18 live pieces until collection releases the spare ones. The alert does not count that surplus.

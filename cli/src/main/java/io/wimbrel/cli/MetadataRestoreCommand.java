@@ -42,9 +42,16 @@ final class MetadataRestoreCommand implements Runnable {
   private @Nullable String until;
 
   @Option(
+      names = "--stopped-at",
+      paramLabel = "TIME",
+      description =
+          "When the last metadata node stopped, by your own records; needed after 15 minutes. A backup target that ends earlier is refused, because it lacks later revocations.")
+  private @Nullable String stoppedAt;
+
+  @Option(
       names = "--allow-revoked-keys",
       description =
-          "Restore although the backup target is lost or a copy. Keys whose revocation it lacks become valid again.")
+          "Restore although the backup target is lost, outdated or a copy. Keys whose revocation it lacks become valid again.")
   private boolean allowRevokedKeys;
 
   @Parameters(
@@ -58,7 +65,10 @@ final class MetadataRestoreCommand implements Runnable {
   public void run() {
     var request =
         new MetadataRestore.Request(
-            source, until == null ? null : parseTime(until), allowRevokedKeys);
+            source, until == null ? null : parseTime("--until", until), allowRevokedKeys);
+    if (stoppedAt != null) {
+      request = request.withStopTime(parseTime("--stopped-at", stoppedAt));
+    }
     ClusterConfig config = cluster.readConfig();
     MetadataRestore.Result result;
     try {
@@ -79,13 +89,13 @@ final class MetadataRestoreCommand implements Runnable {
                 .formatted(result.reachedTime(), result.backup(), dataDirectory));
   }
 
-  private static Instant parseTime(String text) {
+  private static Instant parseTime(String option, String text) {
     try {
       return OffsetDateTime.parse(text.strip().replace(' ', 'T')).toInstant();
     } catch (DateTimeParseException e) {
       throw new IllegalArgumentException(
-          "--until must be an ISO 8601 instant with a time zone, such as 2027-01-10T15:04:05Z, but was '%s'"
-              .formatted(text),
+          "%s must be an ISO 8601 instant with a time zone, such as 2027-01-10T15:04:05Z, but was '%s'"
+              .formatted(option, text),
           e);
     }
   }

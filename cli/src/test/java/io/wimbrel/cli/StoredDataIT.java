@@ -51,6 +51,7 @@ class StoredDataIT {
   private static final String FIRST_HOST_ADDRESS = "127.0.0.1:1740";
   private static final String GATEWAY_ADDRESS = "127.0.0.1:1732";
   private static final int PORT_COUNT = 41;
+  private static final String OLDEST_BACKUP_TIME = "2027-01-08T05:34:45Z";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @Parameter String archiveName;
@@ -89,7 +90,13 @@ class StoredDataIT {
   @Test
   void readsEveryFileFromBackup() throws IOException {
     CommandResult.runCommand(
-            List.of("metadata", "restore", "--json", getConfigOption(), getDataOption("restored")))
+            List.of(
+                "metadata",
+                "restore",
+                "--json",
+                getConfigOption(),
+                getDataOption("restored"),
+                "--stopped-at=" + OLDEST_BACKUP_TIME))
         .parseJson();
     assertAllFilesReadable("restored");
   }

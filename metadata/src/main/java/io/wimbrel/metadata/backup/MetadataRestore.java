@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -34,15 +35,35 @@ public final class MetadataRestore {
   private static final String SEED_KEYS_FILE = "key-records";
   private static final Duration COUNTERS_TIMEOUT = Duration.ofSeconds(20);
 
+  /** A target whose last write is older needs the time at which the cluster stopped. */
+  private static final Duration MAX_TARGET_AGE = Duration.ofMinutes(15);
+
+  /** A running cluster writes its clock to the target within this time. */
+  private static final Duration MAX_CLOCK_LAG = Duration.ofMinutes(1);
+
   /**
    * What to restore.
    *
    * @param source a backup file, or a directory or S3 location; null for backup_directory
    * @param until null for the latest state
    * @param allowRevokedKeys whether to proceed if the record of revocations cannot be verified
+   * @param requiredKeyTime that record must be complete at least up to this time
    */
   public record Request(
-      @Nullable String source, @Nullable Instant until, boolean allowRevokedKeys) {}
+      @Nullable String source,
+      @Nullable Instant until,
+      boolean allowRevokedKeys,
+      Instant requiredKeyTime) {
+    /** Creates the request for a cluster that may have run until now. */
+    public Request(@Nullable String source, @Nullable Instant until, boolean allowRevokedKeys) {
+      this(source, until, allowRevokedKeys, Instant.now().minus(MAX_TARGET_AGE));
+    }
+
+    /** Returns the request for a cluster whose last metadata node stopped at stopTime. */
+    public Request withStopTime(Instant stopTime) {
+      return new Request(source, until, allowRevokedKeys, stopTime.minus(MAX_CLOCK_LAG));
+    }
+  }
 
   /**
    * A finished restore.
@@ -163,15 +184,15 @@ public final class MetadataRestore {
     String backup = source.getStore().getLocation() + name;
     try {
       BackupManifest manifest = source.readRecord(name, BackupManifest.parser());
-      List<KeyRecords> keys = readKeys(manifest);
+      Instant reachedTime =
+          plan == null ? Instant.ofEpochMilli(manifest.getCreatedAtMs()) : plan.getReachedTime();
+      List<KeyRecords> keys = readKeys(manifest, reachedTime);
       DurableFiles.deleteTree(staging);
       if (source
           .readRecords(name, reader -> BackupUnpacker.unpackBackup(reader, staging, config))
           .isAfter(until)) {
         return Optional.empty();
       }
-      Instant reachedTime =
-          plan == null ? Instant.ofEpochMilli(manifest.getCreatedAtMs()) : plan.getReachedTime();
       try (var replay = new LogReplay(staging, config)) {
         if (plan != null) {
           replay.applySegments(
@@ -193,8 +214,13 @@ public final class MetadataRestore {
     }
   }
 
-  /** Returns the key records beside the backup and in backup_directory, if either is verified. */
-  private List<KeyRecords> readKeys(BackupManifest manifest) throws IOException {
+  /**
+   * Returns the key records beside the backup and in backup_directory, if either is verified and
+   * current. See journal/stale-backup-targets.md.
+   */
+  private List<KeyRecords> readKeys(BackupManifest manifest, Instant reachedTime)
+      throws IOException {
+    Instant keyTime = reachedTime;
     BackupPosition expected = manifest.getPosition();
     List<KeyRecords> keys = new ArrayList<>();
     List<String> problems = new ArrayList<>();
@@ -215,7 +241,11 @@ public final class MetadataRestore {
       String problem =
           KeyDirectory.findProblem(
               records, holdsBackup ? BackupPosition.getDefaultInstance() : expected);
-      if (!problem.isEmpty()) {
+      if (problem.isEmpty()) {
+        // KeyWriter raises the log index to the clock after it has written the subscribers.
+        keyTime =
+            Comparators.max(keyTime, Instant.EPOCH.plus(records.getLogIndex(), ChronoUnit.MICROS));
+      } else {
         problems.add(target.getStore().getLocation() + " " + problem);
       }
     }
@@ -225,6 +255,11 @@ public final class MetadataRestore {
       throw new IllegalArgumentException(
           "revoked keys could become valid again, because %s; mount the cluster's backup target, or, if it is lost, pass --allow-revoked-keys"
               .formatted(String.join(", and ", problems)));
+    }
+    if (keyTime.isBefore(request.requiredKeyTime()) && !request.allowRevokedKeys()) {
+      throw new IllegalArgumentException(
+          "revoked keys could become valid again, because the backup target ends at %s. If the last metadata node stopped then, pass --stopped-at with that time. Otherwise the target was rolled back or replaced: mount the current one, or pass --allow-revoked-keys"
+              .formatted(keyTime));
     }
     return keys;
   }

@@ -83,6 +83,19 @@ class BackupFileTest {
   }
 
   @Test
+  void rejectsOldBackupOfAnEarlierReleaseByDefault() throws IOException {
+    createTarget()
+        .writeRecord(
+            "input", MetadataBackup.createManifest(CONFIG, Instant.EPOCH, FeatureLevels.LEVEL_1));
+    var request = new MetadataRestore.Request(directory.resolve("input").toString(), null, false);
+
+    assertThatThrownBy(() ->
+            MetadataRestore.restoreBackup(
+                request, directory, CONFIG, MasterKeyRing.fromKeys(List.of(MASTER_KEY))))
+        .hasMessageContainingAll("ends at " + Instant.EPOCH, "--stopped-at");
+  }
+
+  @Test
   void schedulesOneBackupPerIntervalDespiteFileFromTheFuture() {
     Duration interval = Duration.ofHours(1);
     List<Instant> backups = List.of(START_TIME, START_TIME.plus(Duration.ofDays(365)));

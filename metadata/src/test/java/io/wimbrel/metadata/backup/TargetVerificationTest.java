@@ -13,6 +13,7 @@ import io.wimbrel.protocol.v1.Subscriber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -31,6 +32,7 @@ class TargetVerificationTest {
   private Path volume;
   private Subscriber revoked;
   private Subscriber rotated;
+  private Instant rotationTime;
 
   @BeforeEach
   void copyTargetAndRotateKey() throws IOException {
@@ -44,6 +46,7 @@ class TargetVerificationTest {
     BackupFixture.copyTree(fixture.targetPath, copy);
     fixture.nodes.startNode(0);
     rotated = fixture.rotateKey("acme");
+    rotationTime = Instant.now();
     fixture.awaitShipping();
   }
 
@@ -73,13 +76,33 @@ class TargetVerificationTest {
   @Test
   void refusesTargetThatWasRolledBackInPlace() throws IOException {
     fixture.nodes.stopNode(0);
-    DurableFiles.deleteTree(fixture.targetPath.resolve("logs"));
-    Files.move(copy.resolve("logs"), fixture.targetPath.resolve("logs"));
+    rollBackTarget();
     fixture.nodes.startNode(0);
 
     assertThatThrownBy(() -> fixture.rotateKey("acme")).hasMessageContaining("is outdated");
     assertThatThrownBy(() -> KeyBackup.requireReadableRecords(fixture.client))
         .hasMessageContaining("is outdated");
+  }
+
+  @Test
+  void restoreRefusesTargetThatEndsBeforeTheRevocation() throws IOException {
+    fixture.nodes.stopNode(0);
+    rollBackTarget();
+
+    assertThatThrownBy(
+            () -> fixture.restoreNode(new MetadataRestore.Request(null, null, false, rotationTime)))
+        .hasMessageContainingAll("the backup target ends at", "--stopped-at");
+    assertThat(restoreAccessKey(new MetadataRestore.Request(null, null, true, rotationTime)))
+        .isEqualTo(revoked.getAccessKeyId());
+  }
+
+  @Test
+  void restoreAcceptsTargetThatReachesTheStopTime() throws IOException {
+    assertThatThrownBy(
+            () -> fixture.restoreNode(LATEST.withStopTime(Instant.now().plusSeconds(600))))
+        .hasMessageContaining("the backup target ends at");
+    assertThat(restoreAccessKey(LATEST.withStopTime(rotationTime)))
+        .isEqualTo(rotated.getAccessKeyId());
   }
 
   @Test
@@ -139,6 +162,20 @@ class TargetVerificationTest {
     MetadataBackup.replaceTarget(fixture.client);
 
     assertThat(restoreAccessKey(LATEST)).isEqualTo(rotated.getAccessKeyId());
+  }
+
+  /** Keeps the identity, as the rollback of a file system snapshot does. */
+  private void rollBackTarget() throws IOException {
+    for (Instant startTime : fixture.target.listBackups()) {
+      String name = BackupTarget.getBackupName(startTime);
+      if (!Files.exists(copy.resolve(name))) {
+        Files.delete(fixture.targetPath.resolve(name));
+      }
+    }
+    for (String name : List.of("logs", "keys")) {
+      DurableFiles.deleteTree(fixture.targetPath.resolve(name));
+      Files.move(copy.resolve(name), fixture.targetPath.resolve(name));
+    }
   }
 
   private void unmountVolume() throws IOException {
