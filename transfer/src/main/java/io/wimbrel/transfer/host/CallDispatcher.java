@@ -7,6 +7,7 @@ import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -51,6 +52,10 @@ final class CallDispatcher {
       new FlushPacer<>(WRITE_FLUSHES_PER_SECOND, System.nanoTime());
 
   private final Set<HostConnection> busyConnections = new HashSet<>();
+
+  /** The connections that the current dispatch flushes without pacing. */
+  private final Set<HostConnection> dueConnections = new LinkedHashSet<>();
+
   private long clockNanos;
   private long clockUpdateNanos = System.nanoTime();
   private boolean tickScheduled;
@@ -175,7 +180,7 @@ final class CallDispatcher {
       pacer.addConnection(
           connection, call.request.priority().trafficClass() == TrafficClass.URGENT_REPAIR);
     } else {
-      connection.sendQueuedCalls();
+      dueConnections.add(connection);
     }
   }
 
@@ -225,6 +230,8 @@ final class CallDispatcher {
   }
 
   private void flushConnections(boolean busy) {
+    dueConnections.forEach(HostConnection::sendQueuedCalls);
+    dueConnections.clear();
     if (!flushScheduled) {
       long nowNanos = System.nanoTime();
       writePacer.flushDueConnections(nowNanos, HostConnection::sendQueuedCalls);
