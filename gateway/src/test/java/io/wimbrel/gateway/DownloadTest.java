@@ -97,6 +97,32 @@ class DownloadTest {
   }
 
   @Test
+  void prefetchesOpenRangeOnlyAfterItsFirstChunk() throws IOException {
+    startGateway(128, LONG_TIMEOUT, LONG_TIMEOUT);
+    String content = putText("key", 16 * CHUNK_BYTES);
+    var firstBarrier = new CompletableFuture<Void>();
+    var laterBarrier = new CompletableFuture<Void>();
+    gateway.chunks.readBarrier = firstBarrier;
+    try {
+      RawRequest download = sendGet("key", Map.of("Range", "bytes=1-"));
+      await().during(SHORT_TIMEOUT).until(() -> gateway.chunks.startedReadCount.get() == 1);
+      gateway.chunks.readBarrier = laterBarrier;
+
+      firstBarrier.complete(null);
+      download.readHeaders();
+      download.readBytes(CHUNK_BYTES - 1);
+
+      await().until(() -> gateway.chunks.startedReadCount.get() > 1);
+      laterBarrier.complete(null);
+      assertThat(new String(download.readBytes(15 * CHUNK_BYTES), UTF_8))
+          .isEqualTo(content.substring(CHUNK_BYTES));
+    } finally {
+      firstBarrier.complete(null);
+      laterBarrier.complete(null);
+    }
+  }
+
+  @Test
   void sharesTransferThatOutlastsItsFirstRequest() throws IOException {
     startGateway(16, LONG_TIMEOUT, SHORT_TIMEOUT);
     String content = putText("key", CHUNK_BYTES);

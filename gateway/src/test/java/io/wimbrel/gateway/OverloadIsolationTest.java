@@ -115,13 +115,23 @@ class OverloadIsolationTest {
 
   @Test
   void startsOnlyGuaranteedWritesOfAFloodAndThenThoseOfAnotherSubscriber() {
+    putOtherObject("key", new byte[0]);
     gateway.chunks.writeBarrier = barrier;
     startBlockedRequests(40, index -> gateway.putObject("key-" + index, new byte[100]));
-    await().atMost(TIMEOUT).until(() -> gateway.chunks.startedWriteCount.get() >= 16);
+    await().atMost(TIMEOUT).until(() -> gateway.chunks.startedWriteCount.get() >= 8);
     gateway.chunks.writeBarrier = CompletableFuture.completedFuture(null);
 
     assertFinishes(() -> putOtherObject("key", new byte[100]));
-    assertThat(gateway.chunks.startedWriteCount).hasValue(16 + 1);
+    assertThat(gateway.chunks.startedWriteCount).hasValue(8 + 1);
+  }
+
+  @Test
+  void startsAllWritesOfASubscriberThatIsAlone() {
+    gateway.chunks.writeBarrier = barrier;
+
+    startBlockedRequests(40, index -> gateway.putObject("key-" + index, new byte[100]));
+
+    await().atMost(TIMEOUT).until(() -> gateway.chunks.startedWriteCount.get() == 40);
   }
 
   @Test

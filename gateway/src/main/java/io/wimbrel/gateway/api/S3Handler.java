@@ -138,6 +138,7 @@ public final class S3Handler extends Handler.Abstract {
     if (copies || operation == Operation.COMPLETE_MULTIPART_UPLOAD) {
       connection.setKeepAlive(exchange.response()::sendKeepAliveIfDue);
     }
+    store.recordRequest(exchange.requester());
     openRequest.awaitSlot(
         exchange.requester().getSubscriberName(), exchange.requester().download(), connection);
     try (var _ =

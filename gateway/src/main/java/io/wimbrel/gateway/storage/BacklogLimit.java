@@ -12,14 +12,23 @@ import java.time.Duration;
 final class BacklogLimit {
   private static final Duration TIME_CONSTANT = Duration.ofSeconds(15);
 
+  /**
+   * The latest transfers count this many times more, so that an idle gateway reaches its rate soon.
+   */
+  private static final int RAMP_GAIN = 3;
+
+  private static final Duration RAMP_TIME_CONSTANT = Duration.ofMillis(500);
+
   private final long minimumBytes;
   private final Ticker clock;
   private final DecayingSum finishedBytes;
+  private final DecayingSum rampBytes;
 
   BacklogLimit(long minimumBytes, Ticker clock) {
     this.minimumBytes = minimumBytes;
     this.clock = clock;
     finishedBytes = new DecayingSum((double) TIME_CONSTANT.toNanos(), clock.read());
+    rampBytes = new DecayingSum((double) RAMP_TIME_CONSTANT.toNanos(), clock.read());
   }
 
   static BacklogLimit createUnlimited() {
@@ -28,9 +37,12 @@ final class BacklogLimit {
 
   void recordFinishedBytes(long bytes) {
     finishedBytes.addValue((double) bytes, clock.read());
+    rampBytes.addValue((double) bytes, clock.read());
   }
 
   long getLimitBytes() {
-    return minimumBytes + (long) finishedBytes.getSum(clock.read());
+    long nowNanos = clock.read();
+    return minimumBytes
+        + (long) (finishedBytes.getSum(nowNanos) + RAMP_GAIN * rampBytes.getSum(nowNanos));
   }
 }

@@ -1,6 +1,6 @@
 package io.wimbrel.gateway.storage;
 
-import io.wimbrel.gateway.admission.OperationAdmission;
+import io.wimbrel.gateway.admission.WriteAdmission;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.transfer.ChunkWriter;
 import java.util.concurrent.CompletableFuture;
@@ -11,10 +11,7 @@ import java.util.function.Consumer;
  * have answered, so it never waits for an S3 client or a shard.
  */
 final class ChunkUploads {
-  /** The memory of such chunks would admit hundreds of them, each with a request per piece. */
-  private static final int MAX_SMALL_CHUNK_BYTES = 1 << 20;
-
-  private final OperationAdmission smallWrites = new OperationAdmission();
+  private final WriteAdmission admission = new WriteAdmission();
   private final ChunkWriter writer;
   private final MemoryBudget workingMemory;
   private final PlaintextBuffers buffers;
@@ -42,6 +39,10 @@ final class ChunkUploads {
     return chunkBytes;
   }
 
+  WriteAdmission getAdmission() {
+    return admission;
+  }
+
   /** Passes holdOwner the hold on the write's epoch, to close once the chunk is committed. */
   CompletableFuture<NewChunk> startWrite(
       Requester requester, byte[] plaintext, int length, Consumer<EpochHolds.Hold> holdOwner) {
@@ -49,22 +50,15 @@ final class ChunkUploads {
     // Both steps may wait for the shard.
     long epoch = bucket.getWriteEpoch().getEpoch();
     holdOwner.accept(epochHolds.holdEpoch(bucket.getShardId(), epoch));
-    var finished = new CompletableFuture<Boolean>();
+    MemoryBudget.Reservation reservation =
+        workingMemory.reserveBytes(requester, writer.estimateWriteMemoryBytes(length), false);
     try {
-      if (length <= MAX_SMALL_CHUNK_BYTES) {
-        smallWrites.acquireSlotUntil(
-            requester.getSubscriberName(), requester.connection(), finished);
-      }
-      long memoryBytes = writer.estimateWriteMemoryBytes(length);
-      requester
-          .connection()
-          .awaitResult(workingMemory.reserveBytesUntil(requester, memoryBytes, finished));
       CompletableFuture<NewChunk> transfer =
           writer.writeChunk(bucket.getShardId(), epoch, plaintext, length);
-      var _ = transfer.whenComplete((_, _) -> finished.complete(true));
+      var _ = transfer.whenComplete((_, _) -> reservation.close());
       return transfer;
     } catch (RuntimeException e) {
-      finished.complete(false);
+      reservation.close();
       throw e;
     }
   }

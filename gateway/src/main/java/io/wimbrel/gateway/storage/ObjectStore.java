@@ -102,6 +102,11 @@ public final class ObjectStore {
         + pageMemory.getReservedBytes();
   }
 
+  /** Tells the limit on small writes which subscribers are active. */
+  public void recordRequest(Requester requester) {
+    uploads.getAdmission().recordRequest(requester.getSubscriberName());
+  }
+
   /** Reserves memory for buffers that the caller allocates. */
   public MemoryBudget.Reservation reserveBuffer(Requester requester, long bytes) {
     return reserveBuffer(requester, bytes, false);

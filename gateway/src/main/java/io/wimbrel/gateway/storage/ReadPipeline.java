@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class ReadPipeline implements ResponseBody, AutoCloseable {
   private static final int MAX_IMMEDIATE_ATTEMPTS = 3;
 
-  /** Most files then take one round of requests to the hosts. */
-  private static final int INITIAL_WINDOW_BYTES = 64 << 20;
-
   /** What all reads of a gateway have in common. */
   record Context(ChunkDownloads downloads, int chunkBytes, ReadRetryPolicy retryPolicy) {}
 
@@ -70,7 +67,6 @@ public final class ReadPipeline implements ResponseBody, AutoCloseable {
 
   private long position;
 
-  /** Clients often abandon an openEnded range, so its window starts at one chunk. */
   ReadPipeline(
       Context context,
       MemoryBudget budget,
@@ -84,9 +80,7 @@ public final class ReadPipeline implements ResponseBody, AutoCloseable {
     this.locator = locator;
     this.range = range;
     position = range.offset();
-    int initialCount =
-        openEnded ? 1 : StreamWindow.countInitialChunks(INITIAL_WINDOW_BYTES, context.chunkBytes());
-    window = new StreamWindow(initialCount, context.chunkBytes(), Ticker.systemTicker());
+    window = new StreamWindow(context.chunkBytes(), openEnded, Ticker.systemTicker());
   }
 
   @Override

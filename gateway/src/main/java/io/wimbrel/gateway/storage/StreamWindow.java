@@ -10,8 +10,13 @@ import java.time.Duration;
  * client, the hosts or the memory limit the rate. Not thread-safe.
  */
 final class StreamWindow {
-  private static final Duration TIME_CONSTANT = Duration.ofSeconds(1);
-  private static final int GAIN = 2;
+  private static final Duration TIME_CONSTANT = Duration.ofMillis(500);
+
+  /** Each moved chunk lets this many more start. */
+  private static final int GAIN = 4;
+
+  /** Most files then take one round of requests to the hosts. */
+  private static final int INITIAL_BYTES = 64 << 20;
 
   /** These bound the requests to hosts where chunks are small. */
   private static final int MAX_INITIAL_CHUNKS = 32;
@@ -23,16 +28,13 @@ final class StreamWindow {
   private final Ticker clock;
   private final DecayingSum movedBytes;
 
-  StreamWindow(int initialChunkCount, int chunkBytes, Ticker clock) {
-    this.initialChunkCount = initialChunkCount;
+  /** Clients often abandon an openEnded range, so its window starts at one chunk. */
+  StreamWindow(int chunkBytes, boolean openEnded, Ticker clock) {
+    initialChunkCount =
+        openEnded ? 1 : Math.clamp(INITIAL_BYTES / chunkBytes, 2, MAX_INITIAL_CHUNKS);
     this.chunkBytes = chunkBytes;
     this.clock = clock;
     movedBytes = new DecayingSum((double) TIME_CONSTANT.toNanos(), clock.read());
-  }
-
-  /** Returns an initial window of about windowBytes, in which at least two chunks overlap. */
-  static int countInitialChunks(int windowBytes, int chunkBytes) {
-    return Math.clamp(windowBytes / chunkBytes, 2, MAX_INITIAL_CHUNKS);
   }
 
   void recordMovedBytes(long bytes) {

@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class WritePipeline implements AutoCloseable {
   private static final int MAX_UNCOMMITTED_CHUNKS = 256;
-  private static final int INITIAL_WINDOW_BYTES = 32 << 20;
+
+  /**
+   * Memory alone would admit hundreds of such payloads, each with a commit and 30 host requests.
+   */
+  private static final int MAX_SMALL_PAYLOAD_BYTES = 1 << 20;
 
   /** Hashing this many bytes costs about as much as a thread handoff. */
   private static final int MAX_INLINE_DIGEST_BYTES = 64 << 10;
@@ -45,6 +49,7 @@ final class WritePipeline implements AutoCloseable {
   private final ContentDigest digest;
   private final CountDownLatch stopped = new CountDownLatch(1);
   private CompletableFuture<?> digestUpdated = CompletableFuture.completedFuture(null);
+  private ContentDigest.@Nullable Result verifiedDigest;
 
   // The following are guarded by this.
   private final StreamWindow window;
@@ -54,6 +59,7 @@ final class WritePipeline implements AutoCloseable {
   /** One for each of uncommittedChunks, and then of writes. */
   private final Deque<EpochHolds.Hold> epochHolds = new ArrayDeque<>();
 
+  private Runnable slotRelease = () -> {};
   private long lastCommitNanos = System.nanoTime();
 
   /** A failed write or commit. Nothing may be committed after it. */
@@ -72,9 +78,8 @@ final class WritePipeline implements AutoCloseable {
     this.payload = payload;
     this.chunkAppender = chunkAppender;
     digest = new ContentDigest(payload.getChecksumAlgorithm());
-    int initialCount =
-        StreamWindow.countInitialChunks(INITIAL_WINDOW_BYTES, uploads.getChunkBytes());
-    window = new StreamWindow(initialCount, uploads.getChunkBytes(), Ticker.systemTicker());
+    window =
+        new StreamWindow(uploads.getChunkBytes(), /* openEnded= */ false, Ticker.systemTicker());
   }
 
   /**
@@ -87,6 +92,9 @@ final class WritePipeline implements AutoCloseable {
     Thread.startVirtualThread(this::commitPeriodically);
     long length = payload.getLength();
     long offset = 0;
+    if (length == 0) {
+      acquireWriteSlot();
+    }
     while (offset < length) {
       collectWrites(getWindowChunkCount() - 1);
       if (offset > 0) {
@@ -94,9 +102,7 @@ final class WritePipeline implements AutoCloseable {
       }
       offset += startWrite((int) Math.min(length - offset, uploads.getChunkBytes()), offset > 0);
     }
-    Rpcs.await(digestUpdated);
-    ContentDigest.Result result = digest.finishDigest();
-    payload.verifyPayload(result);
+    ContentDigest.Result result = verifyPayload();
     collectWrites(0);
     synchronized (this) {
       stopped.countDown();
@@ -117,6 +123,9 @@ final class WritePipeline implements AutoCloseable {
           length > MAX_INLINE_DIGEST_BYTES
               ? digestUpdated.thenRunAsync(update)
               : digestUpdated.thenRun(update);
+      if (length == payload.getLength() && length <= MAX_SMALL_PAYLOAD_BYTES) {
+        acquireWriteSlot();
+      }
       CompletableFuture<NewChunk> write =
           uploads
               .startWrite(requester, buffer, length, this::addEpochHold)
@@ -144,6 +153,25 @@ final class WritePipeline implements AutoCloseable {
       length += payload.readBytes(buffer, length, maxLength - length);
     }
     return length;
+  }
+
+  private ContentDigest.Result verifyPayload() throws IOException {
+    if (verifiedDigest == null) {
+      Rpcs.await(digestUpdated);
+      verifiedDigest = digest.finishDigest();
+      payload.verifyPayload(verifiedDigest);
+    }
+    return verifiedDigest;
+  }
+
+  /** Verification comes first, because it may wait for the client's trailer. */
+  private void acquireWriteSlot() throws IOException {
+    verifyPayload();
+    Runnable release =
+        uploads.getAdmission().acquireSlot(requester.getSubscriberName(), requester.connection());
+    synchronized (this) {
+      slotRelease = release;
+    }
   }
 
   private synchronized int getWindowChunkCount() {
@@ -220,5 +248,7 @@ final class WritePipeline implements AutoCloseable {
     stopped.countDown();
     epochHolds.forEach(EpochHolds.Hold::close);
     epochHolds.clear();
+    slotRelease.run();
+    slotRelease = () -> {};
   }
 }

@@ -9,7 +9,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.eclipse.jetty.server.Request;
 import org.junit.jupiter.api.Test;
 
@@ -29,11 +31,10 @@ class MemoryBudgetTest {
     List<String> grantedNames = new ArrayList<>();
     Deque<CompletableFuture<Boolean>> running = new ArrayDeque<>();
     for (String name : List.of("a", "a", "a", "a", "b", "b", "c")) {
-      var bucket = TestBuckets.createBucket(name);
       var lifetime = new CompletableFuture<Boolean>();
       var _ =
           budget
-              .reserveBytesUntil(new Requester(bucket, null, false), 100, lifetime)
+              .reserveBytesUntil(createRequester(name), 100, lifetime)
               .thenRun(() -> {
                 grantedNames.add(name);
                 running.add(lifetime);
@@ -76,6 +77,38 @@ class MemoryBudgetTest {
     backfilled.lifetime().complete(true);
     assertThat(copy.granted()).isDone();
     assertThat(later.granted()).isDone();
+  }
+
+  @Test
+  void dividesSpareMemoryBetweenSubscribersThatPrefetch() {
+    var budget = new MemoryBudget(100, MemoryBudget.Holder.CLUSTER, Duration.ZERO);
+    Deque<MemoryBudget.Reservation> first = new ArrayDeque<>();
+    Deque<MemoryBudget.Reservation> second = new ArrayDeque<>();
+    prefetchChunks(budget, "first", first);
+    assertThat(first).hasSize(75);
+
+    second.add(budget.tryReserveBytes(createRequester("second"), 1));
+    for (int index = 0; index < 200; index++) {
+      first.removeFirst().close();
+      prefetchChunks(budget, "first", first);
+      prefetchChunks(budget, "second", second);
+      second.removeFirst().close();
+      second.add(budget.tryReserveBytes(createRequester("second"), 1));
+    }
+
+    assertThat(first).hasSizeBetween(30, 35);
+    assertThat(second).hasSizeBetween(30, 35);
+  }
+
+  private static void prefetchChunks(
+      MemoryBudget budget, String name, Deque<MemoryBudget.Reservation> reservations) {
+    Stream.generate(() -> budget.tryReserveSpareBytes(createRequester(name), 1))
+        .takeWhile(Objects::nonNull)
+        .forEach(reservations::add);
+  }
+
+  private static Requester createRequester(String name) {
+    return new Requester(TestBuckets.createBucket(name), null, false);
   }
 
   private Claim claimMemory(String name, boolean download, long bytes) {
