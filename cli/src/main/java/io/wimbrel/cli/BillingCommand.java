@@ -99,9 +99,7 @@ final class BillingCommand {
 
   @Command(
       name = "hosts",
-      description =
-          "List what each host has provided. The cluster measures every figure except"
-              + " reported_byte_hours, which comes from the host.")
+      description = "List what each host has provided, as the cluster measured it.")
   static final class Hosts extends ReportCommand {
     @Option(names = "--host", paramLabel = "ID", description = "List only this host.")
     private @Nullable Integer hostId;

@@ -29,7 +29,7 @@ class QuotaApiTest {
 
   @Test
   void refusesEveryKindOfWriteBeforeStoringChunks() {
-    gateway.putObject("source", createContent(100));
+    gateway.putObject("source", createContent(QUOTA_BYTES - 99));
     String uploadId =
         gateway.client.createMultipartUpload(request -> request.bucket(BUCKET).key("m")).uploadId();
     gateway.namespace.storedBytes = QUOTA_BYTES - 99;

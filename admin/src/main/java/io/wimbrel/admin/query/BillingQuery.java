@@ -75,7 +75,6 @@ public final class BillingQuery {
     addMeasuredColumns(columns);
     columns.add(new Column("online_s", usage -> usage.getOnlineMs() / 1000));
     columns.add(new Column("observed_s", usage -> usage.getObservedMs() / 1000));
-    columns.add(new Column("reported_byte_hours", usage -> round(usage.getReportedByteHours())));
     return new BillingReport(
         columns,
         Iterators.filter(

@@ -84,9 +84,7 @@ final class HostMeter {
         .setProvider(host.getProvider())
         .setAddress(host.getAddress())
         .setObservedMs(usage.getObservedMs() + observedMs)
-        .setOnlineMs(usage.getOnlineMs() + (host.getStatus().getOnline() ? observedMs : 0))
-        .setReportedByteHours(
-            usage.getReportedByteHours() + interval.computeByteHours(host.getStoredBytes()));
+        .setOnlineMs(usage.getOnlineMs() + (host.getStatus().getOnline() ? observedMs : 0));
   }
 
   /** Once a scan is due, credits the hosts' current bytes for the time since the previous one. */

@@ -124,8 +124,7 @@ record OwnerTable(ApplyContext context) {
   }
 
   private void updateOwner(int ownerId, OwnerRow owner, long addedBytes) {
-    // The change of a command without a time takes effect from the previous accrual.
-    long nowMs = context.proposedAtMs == 0 ? owner.getAccruedUntilMs() : context.proposedAtMs;
+    long nowMs = context.proposedAtMs;
     var interval =
         UsageInterval.since(owner.getStoredBytes() == 0 ? nowMs : owner.getAccruedUntilMs(), nowMs);
     interval.forEachDay((epochDay, overlap) ->

@@ -18,8 +18,7 @@ public final class UsageSums {
             .setDeleteRequests(total.getDeleteRequests() + increment.getDeleteRequests())
             .setFailedRequests(total.getFailedRequests() + increment.getFailedRequests())
             .setOnlineMs(total.getOnlineMs() + increment.getOnlineMs())
-            .setObservedMs(total.getObservedMs() + increment.getObservedMs())
-            .setReportedByteHours(total.getReportedByteHours() + increment.getReportedByteHours());
+            .setObservedMs(total.getObservedMs() + increment.getObservedMs());
     if (!increment.getAddress().isEmpty()) {
       sum.setProvider(increment.getProvider()).setAddress(increment.getAddress());
     }
