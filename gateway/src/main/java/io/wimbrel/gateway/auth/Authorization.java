@@ -4,12 +4,9 @@ import io.wimbrel.gateway.http.S3Error;
 import io.wimbrel.gateway.http.S3Request;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -25,8 +22,6 @@ record Authorization(
     boolean presigned) {
   private static final Pattern CREDENTIAL =
       Pattern.compile("([^/]+)/(\\d{8}/[^/]*/s3/aws4_request)");
-  private static final DateTimeFormatter TIMESTAMP_FORMAT =
-      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(15);
   private static final Duration MAX_URL_LIFETIME = Duration.ofDays(7);
 
@@ -101,7 +96,7 @@ record Authorization(
 
   private Instant parseTimestamp() {
     try {
-      return TIMESTAMP_FORMAT.parse(timestamp, Instant::from);
+      return S3Request.AMZ_DATE_FORMAT.parse(timestamp, Instant::from);
     } catch (DateTimeParseException e) {
       throw S3Error.ACCESS_DENIED.createException(
           "x-amz-date must have the form YYYYMMDDTHHMMSSZ, but was '" + timestamp + "'");
