@@ -60,7 +60,7 @@ class ObjectAttributesApiTest {
     var completed = uploadParts(PART_BYTES, PART_BYTES, 7);
 
     var first = getAttributes(request -> request.maxParts(2));
-    assertThat(first.checksum().checksumCRC32() + "-3").isEqualTo(completed.checksumCRC32());
+    assertThat(first.checksum().checksumCRC32()).isEqualTo(completed.checksumCRC32());
     assertThat(first.objectParts().isTruncated()).isTrue();
     assertThat(first.objectParts().parts())
         .map(ObjectPart::size)
@@ -70,8 +70,16 @@ class ObjectAttributesApiTest {
         getAttributes(
             request -> request.partNumberMarker(first.objectParts().nextPartNumberMarker()));
     assertThat(second.objectParts().isTruncated()).isFalse();
+    // The SDK verifies the part against the checksum that it receives.
+    String checksum =
+        gateway
+            .getObject("key", request -> request.partNumber(3).checksumMode("ENABLED"))
+            .response()
+            .checksumCRC32();
+    assertThat(checksum).isNotNull();
     assertThat(second.objectParts().parts())
-        .containsExactly(ObjectPart.builder().partNumber(3).size(7L).build());
+        .containsExactly(
+            ObjectPart.builder().partNumber(3).size(7L).checksumCRC32(checksum).build());
   }
 
   @Test

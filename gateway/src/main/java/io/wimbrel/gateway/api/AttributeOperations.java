@@ -9,6 +9,7 @@ import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.GetFileResponse;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.eclipse.jetty.http.DateGenerator;
 
 /** GetObjectAttributes. */
@@ -51,14 +52,12 @@ final class AttributeOperations {
     exchange.sendDocument(exchange.reserveDocument(document.finishDocument()));
   }
 
-  /** Unlike the header, this element has no part count after a composite checksum. */
   private static void addChecksum(XmlWriter document, FileInfo file) {
     for (ChecksumAlgorithm algorithm : ChecksumAlgorithm.findAlgorithms(file.getAttributesMap())) {
       document
           .startElement("Checksum")
           .addElement(
-              algorithm.getElementName(),
-              file.getAttributesOrThrow(algorithm.getHeaderName()).split("-", 2)[0])
+              algorithm.getElementName(), file.getAttributesOrThrow(algorithm.getHeaderName()))
           .addElement(
               "ChecksumType",
               file.getAttributesOrDefault(
@@ -79,12 +78,16 @@ final class AttributeOperations {
           .addElement("NextPartNumberMarker", marker + pagePartCount)
           .addElement("MaxParts", maxParts)
           .addElement("IsTruncated", pagePartCount > 0 && marker + pagePartCount < partCount);
+      List<Map<String, String>> checksums = layout.listPartChecksums();
       for (int index = 1; index <= pagePartCount; index++) {
         document
             .startElement("Part")
             .addElement("PartNumber", marker + index)
-            .addElement("Size", layout.getPartRange(marker + index).length())
-            .endElement();
+            .addElement("Size", layout.getPartRange(marker + index).length());
+        if (!checksums.isEmpty()) {
+          ObjectAttributes.addChecksumValues(document, checksums.get(marker + index - 1));
+        }
+        document.endElement();
       }
     }
     document.endElement();

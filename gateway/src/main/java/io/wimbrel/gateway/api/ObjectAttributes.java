@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *       or FULL_OBJECT.
  *   <li>v1.part-count, v1.part-bytes: the number of parts, and the size of all but the last, which
  *       is absent if they differ.
+ *   <li>v1.part-checksums: the checksums of the parts, separated by commas; absent if too long.
  *   <li>v1.completion-id: the Base64 SHA-256 of the upload id followed, for each part, by a line
  *       feed and NUMBER:ETAG. ETags are stored without quotes.
  * </ul>
@@ -38,6 +39,7 @@ final class ObjectAttributes {
   static final String COMPLETION_ID = "v1.completion-id";
   static final String PART_COUNT = "v1.part-count";
   static final String PART_BYTES = "v1.part-bytes";
+  static final String PART_CHECKSUMS = "v1.part-checksums";
 
   private static final int MAX_USER_METADATA_BYTES = 2048;
   private static final Set<String> STORED_HEADERS =
@@ -106,10 +108,14 @@ final class ObjectAttributes {
     }
   }
 
-  static void addChecksumElements(XmlWriter document, Map<String, String> attributes) {
+  static void addChecksumValues(XmlWriter document, Map<String, String> attributes) {
     for (ChecksumAlgorithm algorithm : ChecksumAlgorithm.findAlgorithms(attributes)) {
       document.addElement(algorithm.getElementName(), attributes.get(algorithm.getHeaderName()));
     }
+  }
+
+  static void addChecksumElements(XmlWriter document, Map<String, String> attributes) {
+    addChecksumValues(document, attributes);
     document.addElement("ChecksumAlgorithm", attributes.get(ChecksumAlgorithm.ALGORITHM_HEADER));
     document.addElement("ChecksumType", attributes.get(ChecksumAlgorithm.TYPE_HEADER));
   }

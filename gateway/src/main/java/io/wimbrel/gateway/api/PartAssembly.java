@@ -26,6 +26,9 @@ final class PartAssembly {
   private static final long MIN_PART_BYTES = 5L << 20;
   private static final long MAX_OBJECT_BYTES = 5L << 40;
 
+  /** A quarter of what a shard stores for a key and its attributes: 182 SHA-256 checksums. */
+  private static final int MAX_PART_CHECKSUMS_BYTES = 8 << 10;
+
   private PartAssembly() {}
 
   static @Nullable ChecksumAlgorithm findAlgorithm(UploadInfo upload) {
@@ -126,6 +129,16 @@ final class PartAssembly {
     long partBytes = parts.getFirst().getSize();
     if (parts.stream().limit(parts.size() - 1L).allMatch(part -> part.getSize() == partBytes)) {
       file.putAttributes(ObjectAttributes.PART_BYTES, Long.toString(partBytes));
+    }
+    ChecksumAlgorithm algorithm = findAlgorithm(upload);
+    if (algorithm != null) {
+      String checksums =
+          parts.stream()
+              .map(part -> part.getAttributesOrThrow(algorithm.getHeaderName()))
+              .collect(Collectors.joining(","));
+      if (checksums.length() <= MAX_PART_CHECKSUMS_BYTES) {
+        file.putAttributes(ObjectAttributes.PART_CHECKSUMS, checksums);
+      }
     }
     return file.build();
   }

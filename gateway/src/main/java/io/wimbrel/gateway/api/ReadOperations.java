@@ -11,6 +11,8 @@ import io.wimbrel.gateway.storage.ReadPipeline;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.GetFileResponse;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.eclipse.jetty.http.DateGenerator;
 
@@ -141,14 +143,27 @@ final class ReadOperations {
               + (range.get().getEnd() - 1)
               + "/"
               + file.getSize());
-    } else if (exchange.request().getHeader("x-amz-checksum-mode").equalsIgnoreCase("ENABLED")) {
-      ObjectAttributes.setChecksumHeaders(response, file.getAttributesMap());
+    }
+    if (exchange.request().getHeader("x-amz-checksum-mode").equalsIgnoreCase("ENABLED")) {
+      ObjectAttributes.setChecksumHeaders(
+          response,
+          range.isEmpty() ? file.getAttributesMap() : findPartChecksum(exchange.request(), file));
     }
     if (exchange.request().hasParameter("partNumber")
         && file.containsAttributes(ObjectAttributes.PART_COUNT)) {
       response.setHeader(
           "x-amz-mp-parts-count", file.getAttributesOrThrow(ObjectAttributes.PART_COUNT));
     }
+  }
+
+  /** Returns no attributes for a Range, or if the checksums of the parts are not stored. */
+  private static Map<String, String> findPartChecksum(S3Request request, FileInfo file) {
+    List<Map<String, String>> checksums =
+        request.hasParameter("partNumber") ? new PartLayout(file).listPartChecksums() : List.of();
+    return checksums.isEmpty()
+        ? Map.of()
+        : checksums.get(
+            MultipartOperations.parsePartNumber(request.getParameter("partNumber")) - 1);
   }
 
   private static void setVersionHeaders(S3Response response, GetFileResponse located) {
