@@ -11,7 +11,7 @@ import org.eclipse.jetty.util.Callback;
 
 /** Answers readiness probes, and moves traffic to other gateways before a shutdown. */
 final class ReadinessHandler extends Handler.Wrapper {
-  /** Not a valid bucket name, so it hides no object. */
+  /** With a virtual host this is also an object key, but only in a signed request. */
   private static final String READINESS_PATH = "/-/ready";
 
   private static final Duration MAX_PROBE_INTERVAL = Duration.ofMinutes(1);
@@ -38,7 +38,8 @@ final class ReadinessHandler extends Handler.Wrapper {
     if (draining) {
       response.getHeaders().put("Connection", "close");
     }
-    if (!OpaqueTargetConnectionFactory.getTarget(request).equals(READINESS_PATH)) {
+    if (!OpaqueTargetConnectionFactory.getTarget(request).equals(READINESS_PATH)
+        || request.getHeaders().contains("x-amz-content-sha256")) {
       return super.handle(request, response, callback);
     }
     lastProbeNanos = System.nanoTime();

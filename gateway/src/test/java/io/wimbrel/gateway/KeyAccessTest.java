@@ -25,6 +25,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -159,14 +161,17 @@ class KeyAccessTest {
     assertThat(readObject(SECOND_BUCKET, "own/a")).isEqualTo(CONTENT);
   }
 
-  @Test
-  void takesBucketFromHostBelowDomain() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {BUCKET + "/key", "-/ready"})
+  void takesBucketFromHostBelowDomain(String key) throws IOException {
     var headers = Map.of("Host", "Photos.localhost:9000", "Content-Length", "0");
-    try (var request = new RawRequest(gateway.endpoint, "PUT", BUCKET, "key", headers)) {
+    AwsBasicCredentials credentials = GatewayFixture.getCredentials(BUCKET);
+    try (var request =
+        new RawRequest(gateway.endpoint, "PUT", credentials, "/" + key, headers, "HTTP/1.1")) {
       assertThat(request.readResponse()).startsWith("HTTP/1.1 200");
     }
 
-    assertThat(readObject(SECOND_BUCKET, BUCKET + "/key")).isEmpty();
+    assertThat(readObject(SECOND_BUCKET, key)).isEmpty();
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
@@ -33,7 +34,23 @@ final class RawRequest implements AutoCloseable {
       Map<String, String> headers,
       String version)
       throws IOException {
-    String target = "/" + bucket + "/" + keyAndQuery;
+    this(
+        endpoint,
+        method,
+        GatewayFixture.getCredentials(bucket),
+        "/" + bucket + "/" + keyAndQuery,
+        headers,
+        version);
+  }
+
+  RawRequest(
+      URI endpoint,
+      String method,
+      AwsBasicCredentials credentials,
+      String target,
+      Map<String, String> headers,
+      String version)
+      throws IOException {
     // The scheme is not signed, and the signer leaves a payload unsigned only for https.
     var request =
         SdkHttpRequest.builder()
@@ -45,7 +62,7 @@ final class RawRequest implements AutoCloseable {
     AwsV4HttpSigner.create()
         .sign(signing ->
             signing
-                .identity(GatewayFixture.getCredentials(bucket))
+                .identity(credentials)
                 .request(request.build())
                 .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
                 .putProperty(AwsV4HttpSigner.REGION_NAME, "us-east-1")

@@ -26,7 +26,7 @@ final class AppendRules {
     }
   }
 
-  private static boolean isRestricted(RequestHeader header, String key) {
+  static boolean isRestricted(RequestHeader header, String key) {
     String mutablePrefix = header.getAppendRestriction().getMutablePrefix();
     return header.hasAppendRestriction()
         && (mutablePrefix.isEmpty() || !key.startsWith(mutablePrefix));

@@ -83,12 +83,15 @@ final class WriteOrderTable {
     this.capacity = capacity;
   }
 
-  /** A write is conditional if its outcome depends on the current version of key. */
+  /**
+   * A write is conditional if its outcome depends on the current version of key, as that of an
+   * append key does.
+   */
   Position locateFileWrite(RequestHeader header, String key, boolean conditional) {
     return new Position(
         header,
         ShardKeys.encodePathKey(ShardKeys.FILES, header.getSubscriberId(), key),
-        conditional);
+        conditional || AppendRules.isRestricted(header, key));
   }
 
   Position locatePartWrite(RequestHeader header, byte[] uploadKey, int partNumber) {

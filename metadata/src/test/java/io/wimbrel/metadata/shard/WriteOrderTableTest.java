@@ -7,6 +7,7 @@ import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.AppendChunksRequest;
+import io.wimbrel.protocol.v1.AppendRestriction;
 import io.wimbrel.protocol.v1.CompleteUploadRequest;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.FileInfo;
@@ -55,6 +56,21 @@ class WriteOrderTableTest {
     assertThat(getInfo().getEtag()).isEqualTo("last");
     assertThat(shard.assertConsistent().getChunkCount()).isOne();
     assertThat(shard.events.getLast().getChanges(0).getWriteSuperseded().getKey()).isEqualTo("key");
+  }
+
+  @Test
+  void writeOfAnAppendKeySupersedesNoOtherWrite() {
+    RequestHeader delayed = startWrite();
+    RequestHeader append =
+        startWrite().toBuilder()
+            .setAppendRestriction(AppendRestriction.getDefaultInstance())
+            .build();
+    assertThat(putFile(append, "append")).isEmpty();
+
+    assertThat(putFile(delayed, "delayed")).startsWith("OperationAborted");
+    assertThat(putFile(startWrite(), "delayed")).isEmpty();
+
+    assertThat(getInfo().getEtag()).isEqualTo("delayed");
   }
 
   @Test
