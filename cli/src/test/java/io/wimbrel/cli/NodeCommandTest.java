@@ -49,6 +49,7 @@ class NodeCommandTest {
     List<String> files =
         DurableFiles.listDirectory(bundle).stream().map(file -> file.getFileName() + "").toList();
     assertThat(files).doesNotContain("ca-key.pem", "admin.token", "issued");
+    assertThat(files.contains("master.key")).isEqualTo(role == Role.METADATA);
     assertThat(files.contains("backup-s3.json")).isEqualTo(role == Role.METADATA);
     assertThat(
             readCertificate(bundle).getSubjectAlternativeNames().toString().contains("s3.example"))
@@ -125,6 +126,7 @@ class NodeCommandTest {
         .assertSuccess();
     assertThat(Credentials.loadCredentials(credentials).getTls().getIdentity())
         .isEqualTo(new NodeIdentity("operator", Role.ADMIN));
+    runNodeCommand("revoke", "shared").assertFailure(1, "no majority of running voters");
   }
 
   private static void requireTrust(Path serverDirectory, Path clientDirectory) throws Exception {

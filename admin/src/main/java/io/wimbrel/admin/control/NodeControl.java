@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /** Revokes node certificates. */
 public final class NodeControl {
@@ -46,38 +47,41 @@ public final class NodeControl {
     }
     RevocationSet revocations = context.credentials().getRevocations();
     NodeQuery.Result listing = NodeQuery.listNodes(context);
-    List<NodeQuery.Row> checkedNodes =
-        names.stream()
-            .filter(name -> !force && !revocations.isRevoked(name))
-            .map(name -> requireRevocable(listing, name))
-            .toList();
+    boolean needsQuorumCheck = false;
+    for (String name : names) {
+      if (!force && !revocations.isRevoked(name)) {
+        needsQuorumCheck |= checkRevocable(listing, name);
+      }
+    }
     // From here on the named nodes are unreachable, as they will be for their peers.
     revocations.addRevocations(request.build());
-    if (checkedNodes.stream().anyMatch(NodeControl::mayBeMetadataNode)) {
+    if (needsQuorumCheck) {
       requireQuorums(context, names);
     }
     publishRevocations(context, request.build(), directory);
     ActionLog.recordAction(new ClusterAccess(context), "node revoke " + String.join(" ", names));
   }
 
-  private static NodeQuery.Row requireRevocable(NodeQuery.Result listing, String name) {
-    NodeQuery.Row node =
-        listing
-            .findNode(name)
-            .orElseThrow(() ->
-                new IllegalArgumentException(
-                    "no certificate named '%s' is issued or connected; see 'wimbrel node list', or pass --force"
-                        .formatted(name)));
-    if (name.equals(NodeIdentity.SHARED.name()) && !node.hosts().isEmpty()) {
-      throw new IllegalStateException(
-          "processes on %s still use the shared certificate; give each its own, or pass --force to lock them out"
-              .formatted(node.hosts()));
+  /**
+   * Throws for an unknown name, and for the shared certificate while it is in use. Returns whether
+   * a metadata node may have the certificate.
+   */
+  private static boolean checkRevocable(NodeQuery.Result listing, String name) {
+    Optional<NodeQuery.Row> node = listing.findNode(name);
+    if (name.equals(NodeIdentity.SHARED.name())) {
+      List<String> hosts = node.map(NodeQuery.Row::hosts).orElse(List.of());
+      if (!hosts.isEmpty()) {
+        throw new IllegalStateException(
+            "processes on %s still use the shared certificate; give each its own, or pass --force to lock them out"
+                .formatted(hosts));
+      }
+      return true;
+    } else if (node.isEmpty()) {
+      throw new IllegalArgumentException(
+          "no certificate named '%s' is issued or connected; see 'wimbrel node list', or pass --force"
+              .formatted(name));
     }
-    return node;
-  }
-
-  private static boolean mayBeMetadataNode(NodeQuery.Row node) {
-    return node.role().isEmpty() || node.role().equals(Role.METADATA.toString());
+    return node.get().role().equals(Role.METADATA.toString());
   }
 
   private static void requireQuorums(NodeContext context, List<String> names) {
