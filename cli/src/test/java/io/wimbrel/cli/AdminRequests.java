@@ -12,7 +12,7 @@ final class AdminRequests {
 
   static HttpResponse<String> sendRequest(LocalCluster cluster, String path)
       throws IOException, InterruptedException {
-    String token = cluster.getClient().getContext().credentials().getAdminToken();
+    String token = cluster.readAdminToken();
     var request =
         HttpRequest.newBuilder(cluster.getAdminUri().resolve("/api/v1/" + path))
             .header("Authorization", "Bearer " + token);

@@ -41,7 +41,7 @@ class DashboardIT {
     IntStream.range(0, FILE_COUNT)
         .forEach(index -> cluster.getDefaultBucket().putObject(formatKey(index), new byte[100]));
     browser = new HeadlessBrowser(directory.resolve("browser"), cluster.getAdminUri());
-    browser.submitInput("#token", cluster.getClient().getContext().credentials().getAdminToken());
+    browser.submitInput("#token", cluster.readAdminToken());
     browser.waitForText("#summary", "No chunk is at risk");
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.security.BearerToken;
 import io.wimbrel.protocol.security.Credentials;
 import io.wimbrel.protocol.security.NodeIdentity;
 import io.wimbrel.protocol.security.SharedCredentials;
@@ -48,7 +49,7 @@ class NodeCommandTest {
 
     List<String> files =
         DurableFiles.listDirectory(bundle).stream().map(file -> file.getFileName() + "").toList();
-    assertThat(files).doesNotContain("ca-key.pem", "admin.token", "issued");
+    assertThat(files).doesNotContain("ca-key.pem", "admin.token", "provisioning.token", "issued");
     assertThat(files.contains("master.key")).isEqualTo(role == Role.METADATA);
     assertThat(files.contains("backup-s3.json")).isEqualTo(role == Role.METADATA);
     assertThat(
@@ -56,9 +57,11 @@ class NodeCommandTest {
         .isEqualTo(role == Role.GATEWAY);
     Credentials loaded = Credentials.loadCredentials(bundle, role, "unused");
     assertThat(loaded.getTls().getIdentity()).isEqualTo(new NodeIdentity("node-1", role));
-    assertThat(loaded.isAdminToken(Files.readString(credentials.resolve("admin.token")).strip()))
+    assertThat(BearerToken.ADMIN.isValid(bundle, BearerToken.ADMIN.readToken(credentials)))
         .isTrue();
-    assertThat(loaded.isAdminToken(Files.readString(bundle.resolve("admin.token.sha256")).strip()))
+    assertThat(
+            BearerToken.ADMIN.isValid(
+                bundle, Files.readString(bundle.resolve("admin.token.sha256")).strip()))
         .isFalse();
   }
 

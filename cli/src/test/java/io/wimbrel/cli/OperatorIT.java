@@ -348,7 +348,7 @@ class OperatorIT {
   }
 
   private static String getToken() {
-    return cluster.getClient().getContext().credentials().getAdminToken();
+    return cluster.readAdminToken();
   }
 
   private static String joinIds(List<Integer> hostIds) {

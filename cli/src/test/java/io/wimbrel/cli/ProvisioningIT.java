@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wimbrel.protocol.config.Json;
-import io.wimbrel.protocol.security.Credentials;
-import io.wimbrel.protocol.security.ProvisioningToken;
+import io.wimbrel.protocol.security.BearerToken;
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.hosts.v1.HostFault;
@@ -60,7 +59,7 @@ class ProvisioningIT {
 
   private void createSubscribers() throws Exception {
     String body = "{'name': 'acme'}";
-    assertThat(sendRequest(Credentials.ADMIN_TOKEN_FILE, "POST", "", body).statusCode())
+    assertThat(sendRequest(BearerToken.ADMIN.getFileName(), "POST", "", body).statusCode())
         .isEqualTo(403);
     owner = createClient(callApi("POST", "", body));
     assertApiError(409, "already exists", "POST", "", body);
@@ -221,7 +220,7 @@ class ProvisioningIT {
   }
 
   private JsonNode callApi(String method, String path, String body) throws Exception {
-    var response = sendRequest(ProvisioningToken.TOKEN_FILE, method, path, body);
+    var response = sendRequest(BearerToken.PROVISIONING.getFileName(), method, path, body);
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     return Json.MAPPER.readTree(response.body());
   }
@@ -229,7 +228,7 @@ class ProvisioningIT {
   private void assertApiError(
       int expectedStatus, String expectedText, String method, String path, String body)
       throws Exception {
-    var response = sendRequest(ProvisioningToken.TOKEN_FILE, method, path, body);
+    var response = sendRequest(BearerToken.PROVISIONING.getFileName(), method, path, body);
     assertThat(response.body()).contains(expectedText);
     assertThat(response.statusCode()).isEqualTo(expectedStatus);
   }

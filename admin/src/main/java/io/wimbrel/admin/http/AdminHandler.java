@@ -11,8 +11,7 @@ import io.wimbrel.admin.query.StatusQuery;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.security.Credentials;
-import io.wimbrel.protocol.security.ProvisioningToken;
+import io.wimbrel.protocol.security.BearerToken;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import java.io.BufferedWriter;
@@ -107,14 +106,16 @@ public final class AdminHandler implements HttpHandler {
     } else if (path.equals("/-/ready")) {
       return checkReadiness();
     }
-    boolean adminToken = context.credentials().isAdminToken(token);
+    Path credentialsDirectory = Path.of(context.config().credentialsDirectory());
+    boolean adminToken = BearerToken.ADMIN.isValid(credentialsDirectory, token);
     if (!(adminToken && method.equals("GET"))
-        && !ProvisioningToken.isValid(Path.of(context.config().credentialsDirectory()), token)) {
+        && !BearerToken.PROVISIONING.isValid(credentialsDirectory, token)) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
-      String tokenFile =
-          method.equals("GET") ? Credentials.ADMIN_TOKEN_FILE : ProvisioningToken.TOKEN_FILE;
+      BearerToken requiredToken =
+          method.equals("GET") ? BearerToken.ADMIN : BearerToken.PROVISIONING;
       return createError(
-          adminToken ? 403 : 401, "send the content of " + tokenFile + " as a bearer token");
+          adminToken ? 403 : 401,
+          "send the content of " + requiredToken.getFileName() + " as a bearer token");
     }
     try {
       if (provisioning) {

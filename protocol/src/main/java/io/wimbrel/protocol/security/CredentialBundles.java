@@ -80,10 +80,11 @@ public final class CredentialBundles {
                 outputDirectory.resolve(file), Files.readAllBytes(directory.resolve(file)));
           }
         }
-        credentials.writeAdminTokenDigest(outputDirectory);
         credentials.getRevocations().saveFile(outputDirectory);
+        BearerToken.generateMissingTokens(directory);
+        BearerToken.ADMIN.writeDigest(directory, outputDirectory);
         if (role == Role.GATEWAY) {
-          ProvisioningToken.writeDigest(directory, outputDirectory);
+          BearerToken.PROVISIONING.writeDigest(directory, outputDirectory);
         }
       }
       PemFiles.writeCertificates(getIssuedFile(name), List.of(tls.getCertificate()));

@@ -1,46 +1,24 @@
 package io.wimbrel.protocol.security;
 
-import com.google.common.hash.HashCode;
-import com.google.common.hash.Hashing;
 import io.wimbrel.codec.MasterKey;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.Role;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.Collection;
 import java.util.List;
 import javax.net.ssl.SSLContext;
-import org.jspecify.annotations.Nullable;
 
 /** The content of a credentials directory: the operator's, or the bundle of one node. */
 public final class Credentials {
   public static final String MASTER_KEY_FILE = MasterKeyFiles.getFileName(MasterKey.FIRST_VERSION);
-  public static final String ADMIN_TOKEN_FILE = "admin.token";
 
-  /** Replaces ADMIN_TOKEN_FILE in a bundle, because a node only verifies the token. */
-  private static final String ADMIN_TOKEN_DIGEST_FILE = "admin.token.sha256";
-
-  private static final int SECRET_BYTES = 32;
-
-  private final @Nullable String adminToken;
-  private final HashCode adminTokenDigest;
   private final TlsCredentials tls;
   private final RevocationSet revocations;
 
-  private Credentials(Path directory, TlsCredentials tls) throws IOException {
+  private Credentials(Path directory, TlsCredentials tls) {
     this.tls = tls;
-
-    Path digestFile = directory.resolve(ADMIN_TOKEN_DIGEST_FILE);
-    adminToken =
-        DurableFiles.exists(digestFile)
-            ? null
-            : SecretFiles.readHexSecret(directory.resolve(ADMIN_TOKEN_FILE));
-    adminTokenDigest =
-        adminToken == null
-            ? HashCode.fromString(SecretFiles.readHexSecret(digestFile))
-            : hashToken(adminToken);
     revocations = new RevocationSet(tls.getAuthorities());
     revocations.loadFile(directory);
   }
@@ -57,13 +35,13 @@ public final class Credentials {
           masterKeyFile + " already exists; replacing it would make all stored data unreadable");
     }
     issueCertificates(directory, hostNames);
-    writeSecret(directory.resolve(ADMIN_TOKEN_FILE));
-    writeSecret(masterKeyFile);
+    BearerToken.generateMissingTokens(directory);
+    SecretFiles.generateHexSecret(masterKeyFile);
     return loadCredentials(directory);
   }
 
   /**
-   * Makes saved credentials usable on new machines. It keeps the master key, the admin token and
+   * Makes saved credentials usable on new machines. It keeps the master key, the bearer tokens and
    * the authority, and generates the last two if they are missing.
    *
    * @param hostNames the names for a new certificate
@@ -83,9 +61,7 @@ public final class Credentials {
       throw new IllegalArgumentException(
           "cannot use the saved credentials in " + directory + ": " + e, e);
     }
-    if (!DurableFiles.exists(directory.resolve(ADMIN_TOKEN_FILE))) {
-      writeSecret(directory.resolve(ADMIN_TOKEN_FILE));
-    }
+    BearerToken.generateMissingTokens(directory);
     loadCredentials(directory);
   }
 
@@ -158,22 +134,6 @@ public final class Credentials {
         "cannot load credentials_directory " + directory + ": " + cause, cause);
   }
 
-  /** Throws for a bundle. */
-  public String getAdminToken() {
-    if (adminToken == null) {
-      throw new IllegalStateException("only the operator's credentials have " + ADMIN_TOKEN_FILE);
-    }
-    return adminToken;
-  }
-
-  public boolean isAdminToken(String candidate) {
-    return hashToken(candidate).equals(adminTokenDigest);
-  }
-
-  void writeAdminTokenDigest(Path directory) {
-    writeText(directory.resolve(ADMIN_TOKEN_DIGEST_FILE), adminTokenDigest.toString());
-  }
-
   public TlsCredentials getTls() {
     return tls;
   }
@@ -186,17 +146,5 @@ public final class Credentials {
   /** Returns a context that presents the node certificate and trusts only the cluster's CA. */
   public SSLContext createSslContext() {
     return tls.createSslContext();
-  }
-
-  private static HashCode hashToken(String token) {
-    return Hashing.sha256().hashString(token, StandardCharsets.UTF_8);
-  }
-
-  private static void writeSecret(Path file) {
-    writeText(file, Secrets.generateHex(SECRET_BYTES));
-  }
-
-  private static void writeText(Path file, String text) {
-    SecretFiles.writeSecretFile(file, (text + "\n").getBytes(StandardCharsets.UTF_8));
   }
 }

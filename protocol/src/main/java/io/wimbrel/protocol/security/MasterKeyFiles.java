@@ -1,7 +1,5 @@
 package io.wimbrel.protocol.security;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.wimbrel.codec.MasterKey;
 import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
@@ -53,8 +51,7 @@ public final class MasterKeyFiles {
     try {
       if (!DurableFiles.exists(file)) {
         DurableFiles.createDirectories(directory);
-        DurableFiles.writeFile(
-            file, (HexFormat.of().formatHex(key.getBytes()) + "\n").getBytes(UTF_8));
+        SecretFiles.writeHexSecret(file, key.getBytes());
       }
       requireSameKey(file.toString(), readKey(file, key.getVersion()), key);
     } catch (IOException e) {

@@ -3,8 +3,10 @@ package io.wimbrel.protocol.security;
 import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.Objects;
 
 /** Reads and writes small files that only their owner can read. */
@@ -20,6 +22,15 @@ public final class SecretFiles {
       throw new IOException(file + " must contain " + HEX_SECRET_DIGITS + " hexadecimal digits");
     }
     return text;
+  }
+
+  static void generateHexSecret(Path file) {
+    writeHexSecret(file, Secrets.generateBytes(HEX_SECRET_DIGITS / 2));
+  }
+
+  static void writeHexSecret(Path file, byte[] secret) {
+    writeSecretFile(
+        file, (HexFormat.of().formatHex(secret) + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
   /** Replaces file atomically and durably, with mode 0600. Creates missing parent directories. */

@@ -9,11 +9,14 @@ import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.security.BearerToken;
 import io.wimbrel.protocol.security.Credentials;
 import io.wimbrel.protocol.security.RevocationSet;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.testkit.hosts.HostControlClient;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -269,7 +272,15 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
     return "%s (sign in with the token in %s)"
         .formatted(
             getAdminUri(),
-            Path.of(client.getConfig().credentialsDirectory(), Credentials.ADMIN_TOKEN_FILE));
+            Path.of(client.getConfig().credentialsDirectory(), BearerToken.ADMIN.getFileName()));
+  }
+
+  public String readAdminToken() {
+    try {
+      return BearerToken.ADMIN.readToken(Path.of(client.getConfig().credentialsDirectory()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns lines that tell a user how to reach the cluster. They contain no secret. */
