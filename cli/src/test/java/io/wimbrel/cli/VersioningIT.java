@@ -176,7 +176,9 @@ class VersioningIT {
             client.deleteObject(request ->
                 request.bucket(bucket).key("a").versionId(id).bypassGovernanceRetention(true)));
     assertS3Error("BucketNotEmpty", () -> client.deleteBucket(request -> request.bucket(bucket)));
+    client.createBucket(request -> request.bucket(bucket + "-empty"));
     runCommand("subscriber", "delete", bucket).assertFailure(1, "not empty");
+    assertThat(client.listBuckets().buckets()).hasSize(2);
     assertThat(headVersion(id).objectLockRetainUntilDate()).isEqualTo(retainUntil);
     assertThat(getText("a", id)).isEqualTo("locked");
     String laterId = putText("a", "later");
@@ -254,6 +256,34 @@ class VersioningIT {
         .until(() ->
             client.listObjectVersions(request -> request.bucket(bucket)).deleteMarkers().isEmpty());
     runCommand("subscriber", "delete", bucket).assertSuccess();
+  }
+
+  @Test
+  void returnsRulesAndStatesExpiration() {
+    Instant date = Instant.parse("2100-01-01T00:00:00Z");
+    LifecycleRule rule =
+        LifecycleRule.builder()
+            .id("large files")
+            .status("Enabled")
+            .filter(filter ->
+                filter.and(conditions ->
+                    conditions.prefix("a").objectSizeGreaterThan(1L).objectSizeLessThan(9L)))
+            .expiration(action -> action.date(date))
+            .build();
+    client.putBucketLifecycleConfiguration(
+        request -> request.bucket(bucket).lifecycleConfiguration(rules -> rules.rules(rule)));
+
+    assertThat(client.getBucketLifecycleConfiguration(request -> request.bucket(bucket)).rules())
+        .containsExactly(rule);
+    putText("a", "large");
+    assertThat(headVersion(null).expiration())
+        .isEqualTo("expiry-date=\"Fri, 01 Jan 2100 00:00:00 GMT\", rule-id=\"large%20files\"");
+    putText("a", "s");
+    assertThat(headVersion(null).expiration()).isNull();
+    client.deleteBucketLifecycle(request -> request.bucket(bucket));
+    assertS3Error(
+        "NoSuchLifecycleConfiguration",
+        () -> client.getBucketLifecycleConfiguration(request -> request.bucket(bucket)));
   }
 
   private void enableVersioning() {

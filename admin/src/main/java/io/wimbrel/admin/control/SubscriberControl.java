@@ -13,13 +13,14 @@ import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.BucketRecord;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.Empty;
-import io.wimbrel.protocol.v1.ListFilesRequest;
+import io.wimbrel.protocol.v1.ListVersionsRequest;
 import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.protocol.v1.SubscriberChange;
 import io.wimbrel.protocol.v1.SubscriberServiceGrpc;
 import io.wimbrel.protocol.v1.SubscriberState;
 import io.wimbrel.protocol.v1.SubscriberUpdate;
+import io.wimbrel.protocol.v1.VersionServiceGrpc;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -227,17 +228,16 @@ public final class SubscriberControl {
 
   /** Keeps a deletion that is certain to fail from removing the empty buckets. */
   private static void requireNoFiles(ClusterAccess access, OwnedBucket bucket) {
-    var request =
-        ListFilesRequest.newBuilder()
-            .setHeader(ClusterAccess.createHeader(bucket))
-            .setMaxEntries(1);
+    var request = ListVersionsRequest.newBuilder();
+    request.getListingBuilder().setHeader(ClusterAccess.createHeader(bucket)).setMaxEntries(1);
     if (access
             .callShard(
-                bucket.getShardId(), NamespaceServiceGrpc.getListFilesMethod(), request.build())
-            .getFilesCount()
+                bucket.getShardId(), VersionServiceGrpc.getListVersionsMethod(), request.build())
+            .getVersionsCount()
         > 0) {
       throw Status.FAILED_PRECONDITION
-          .withDescription("bucket " + bucket.getName() + " is not empty; delete its files first")
+          .withDescription(
+              "bucket " + bucket.getName() + " is not empty; delete its files and versions first")
           .asRuntimeException();
     }
   }
