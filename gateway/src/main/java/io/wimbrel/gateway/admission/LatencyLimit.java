@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.math.Quantiles;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Queue;
 
 /**
@@ -12,7 +13,7 @@ import java.util.Queue;
  * long as they do without any, and falls otherwise; see journal/admission.md.
  */
 final class LatencyLimit {
-  static final int GUARANTEED_SLOT_COUNT = 8;
+  private static final int GUARANTEED_SLOT_COUNT = 8;
 
   /** The limit settles where the median latency is this multiple of the base latency. */
   private static final double MAX_LATENCY_RATIO = 1.25;
@@ -24,6 +25,9 @@ final class LatencyLimit {
 
   /** After this time, extra slots pause until the base latency has been measured again. */
   private static final Duration BASE_LATENCY_LIFETIME = Duration.ofSeconds(10);
+
+  /** A pause takes about four latencies, so on slow links the base latency lasts this many. */
+  private static final int BASE_LIFETIME_LATENCIES = 50;
 
   /** The limit applies for this long after requests of two subscribers have arrived. */
   private static final Duration CONTENTION_LIFETIME = Duration.ofMinutes(1);
@@ -85,7 +89,10 @@ final class LatencyLimit {
 
   /** Discards expired samples, and returns whether enough remain. */
   private boolean hasBaseLatency() {
-    if (clock.read() - sampleTimeNanos > BASE_LATENCY_LIFETIME.toNanos()) {
+    long ageNanos = clock.read() - sampleTimeNanos;
+    if (!baseSamples.isEmpty()
+        && ageNanos > BASE_LATENCY_LIFETIME.toNanos()
+        && ageNanos > BASE_LIFETIME_LATENCIES * Collections.min(baseSamples)) {
       baseSamples.clear();
     }
     return baseSamples.size() == BASE_SAMPLE_COUNT;

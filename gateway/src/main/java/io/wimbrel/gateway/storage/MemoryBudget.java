@@ -43,6 +43,9 @@ public final class MemoryBudget {
   /** A subscriber that holds at most this fraction of the budget holds little. */
   private static final int SMALL_HOLDER_DIVISOR = 64;
 
+  /** Transfers release their memory within seconds, so optional ones need leave only this much. */
+  private static final long MAX_CLUSTER_HEADROOM_BYTES = 64 << 20;
+
   /** After this many stall timeouts a preempted waiter counts as new, so that it cannot starve. */
   private static final int PREEMPTED_WAIT_TIMEOUTS = 6;
 
@@ -234,13 +237,17 @@ public final class MemoryBudget {
   }
 
   /**
-   * Returns whether optional work of bytes would leave a quarter of its group's limit unused.
-   * Beside other subscribers, the requester's must also keep to its share of the rest.
+   * Returns whether optional work of bytes would leave headroom in its group's limit. Beside other
+   * subscribers, the requester's must also keep to its share of the rest.
    */
   synchronized boolean hasSpareBytes(Requester requester, long bytes) {
     Group group = getGroup(requester);
     long limitBytes = computeGroupLimitBytes(group, group.reservedBytes + getFreeBytes(), false);
-    long spareBytes = limitBytes / 4 * 3 - group.reservedBytes - bytes;
+    long headroomBytes =
+        holder == Holder.CLUSTER
+            ? Math.min(limitBytes / 4, MAX_CLUSTER_HEADROOM_BYTES)
+            : limitBytes / 4;
+    long spareBytes = limitBytes - headroomBytes - group.reservedBytes - bytes;
     long heldBytes = queue.getHeldAmount(new Owner(group, requester.getSubscriberName()));
     return spareBytes >= 0
         && (heldBytes == group.reservedBytes || heldBytes <= SHARE_FACTOR * spareBytes)

@@ -47,6 +47,13 @@ class LatencyLimitTest {
   }
 
   @Test
+  void rarelyPausesWhereWritesTakeSeconds() {
+    simulateFlood(2000, true);
+
+    assertThat(simulateFlood(2000, true).writesPerSecond()).isGreaterThan(0.85 * WRITER_COUNT / 2);
+  }
+
+  @Test
   void followsChangesOfTheRoundTrip() {
     simulateFlood(5, true);
     assertThat(simulateFlood(160, true).writesPerSecond()).isGreaterThan(0.7 * CAPACITY_PER_SECOND);
