@@ -66,15 +66,18 @@ public final class KeyControl {
     requireSeparateDirectory(savedDirectory);
     access.requireFeatureLevel(FeatureLevels.LEVEL_4, "a key rotation");
     MasterKeyState state = access.getLastSnapshot().getMasterKeyState();
-    MasterKeyRing ring = MasterKeyRing.open(context, () -> state);
+    MasterKeyRing ring = MasterKeyRing.readRing(context.config());
     fetchNodeKeys().forEach((node, keys) -> ring.addKeys("metadata node " + node, keys.values()));
     ring.requireConsistentKeys(
         savedDirectory.toString(), MasterKeyFiles.readKeys(savedDirectory).values());
     ring.getKeys().values().forEach(key -> MasterKeyFiles.writeKey(savedDirectory, key));
     int version = MasterKeyFiles.readKeys(savedDirectory).keySet().stream().reduce(0, Math::max);
-    if (version <= ring.getActiveVersion()) {
-      version =
-          1 + state.getKeyIdsMap().keySet().stream().reduce(MasterKey.FIRST_VERSION, Math::max);
+    int reservedVersion =
+        state.getKeyIdsMap().keySet().stream().reduce(MasterKey.FIRST_VERSION, Math::max);
+    // A reserved version may have reached a node that is now being evicted, even if it is not
+    // active.
+    if (version <= reservedVersion) {
+      version = reservedVersion + 1;
       MasterKeyFiles.writeKey(
           savedDirectory, new MasterKey(version, Secrets.generateBytes(MasterKey.KEY_BYTES)));
     }
