@@ -2,10 +2,13 @@ package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.google.protobuf.ByteString;
+import io.wimbrel.codec.MasterKey;
 import io.wimbrel.codec.ReedSolomonCodec;
 import io.wimbrel.protocol.chunk.NewChunks;
 import io.wimbrel.protocol.keys.MasterKeyRing;
 import io.wimbrel.protocol.v1.ChunkCode;
+import io.wimbrel.protocol.v1.ChunkKey;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.transfer.piece.ChunkCodecs;
 import java.util.Arrays;
@@ -17,7 +20,13 @@ record EncodedChunk(NewChunk chunk, List<byte[]> pieces) {
 
   /** Encodes the four pieces of a 2-of-4 code, and the fifth that a repair can build. */
   static EncodedChunk encodeReedSolomon(ChunkCodecs codecs, long chunkId, int length) {
-    NewChunk chunk = createChunk(chunkId, length, ChunkCode.CHUNK_CODE_REED_SOLOMON);
+    // Tests encode one chunk several times, so its key is constant.
+    NewChunk chunk =
+        NewChunk.newBuilder()
+            .setChunkId(chunkId)
+            .setSalt(ByteString.copyFrom(new byte[MasterKey.SALT_BYTES]))
+            .setLength(length)
+            .build();
     var codec = (ReedSolomonCodec) codecs.createCodec(NewChunks.createRecord(chunk));
     byte[][] pieces =
         Arrays.copyOf(codec.encodePieces(new byte[length]), codec.getCode().getMaxPieces());
@@ -29,19 +38,15 @@ record EncodedChunk(NewChunk chunk, List<byte[]> pieces) {
   /** Encodes the 30 pieces of an upload. */
   static EncodedChunk encodeProductMatrix(ChunkCodecs codecs, long chunkId) {
     byte[] plaintext = new byte[3000];
-    NewChunk chunk = createChunk(chunkId, plaintext.length, ChunkCode.CHUNK_CODE_PRODUCT_MATRIX);
+    ChunkCode code = ChunkCode.CHUNK_CODE_PRODUCT_MATRIX;
+    ChunkKey key = NewChunks.generateKey(MASTER_KEYS.getKey(1), code);
+    NewChunk chunk =
+        NewChunks.createChunk(0, plaintext.length, code, key).setChunkId(chunkId).build();
     return new EncodedChunk(
         chunk,
         Arrays.asList(
             codecs
                 .createCodec(NewChunks.createRecord(chunk))
                 .encodePieces(plaintext, (1L << 30) - 1)));
-  }
-
-  private static NewChunk createChunk(long chunkId, int length, ChunkCode code) {
-    return NewChunks.createChunk(
-            0, length, code, NewChunks.generateKey(MASTER_KEYS.getKey(1), code))
-        .setChunkId(chunkId)
-        .build();
   }
 }
