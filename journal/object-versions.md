@@ -54,5 +54,6 @@ Faster clients on several gateways reorder more, and were not measured.
 ## Costs and a mistake
 
 - A copy that only replaces metadata rewrites the data in a versioned bucket, because a chunk has one owner.
+- A copy or completion that sends whitespace after 10 s has sent its headers before the shard assigns the id, and so lacks `x-amz-version-id`. An id chosen by the gateway would be wrong if versioning is suspended meanwhile, or if the completion is a retry.
 - An older replica ignores unknown fields, and would delete the current file in place of a version. The gateway therefore asks the shard for its feature level before it sends one.
 - `subscriber delete` first checked that no bucket lists a file. A bucket with only noncurrent versions passed, so the command removed the empty buckets before the shard refused that one. It now lists versions.

@@ -29,7 +29,7 @@ Lifecycle rules use the third option, at twice the real rate. They promise no ex
 
 ## Limits
 
-- Time without a leader does not count, and each failover loses up to two more seconds. A cluster that is stopped for a week keeps its locked versions a week longer. A single PUT extends its explicit retention by its own duration.
+- Time without a leader does not count, and each failover loses up to two more seconds. A cluster that is stopped for a week keeps its locked versions a week longer. A single PUT extends its explicit retention by up to its own duration.
 - A default retention that is set while the leader's clock is ahead lasts until that later date.
 - NTP can slew the monotonic clock. That shortens a retention only if the wall clock is ahead too, and by at most the slew rate.
 - An operator can still remove locked versions, by restoring an earlier backup or by destroying disks.

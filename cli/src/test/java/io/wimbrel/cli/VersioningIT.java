@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
+import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.LifecycleRule;
@@ -72,17 +73,17 @@ class VersioningIT {
     putText("a", "unversioned");
     enableVersioning();
     String secondId = putText("a", "second");
-    String metadataId =
-        client
-            .copyObject(request ->
-                request
-                    .sourceBucket(bucket)
-                    .sourceKey("a")
-                    .destinationBucket(bucket)
-                    .destinationKey("a")
-                    .metadataDirective("REPLACE")
-                    .contentType("text/new"))
-            .versionId();
+    CopyObjectResponse metadataCopy =
+        client.copyObject(request ->
+            request
+                .sourceBucket(bucket)
+                .sourceKey("a")
+                .destinationBucket(bucket)
+                .destinationKey("a")
+                .metadataDirective("REPLACE")
+                .contentType("text/new"));
+    String metadataId = listVersionIds().getFirst();
+    assertCopyHeader(metadataCopy, metadataCopy.versionId(), metadataId);
     String markerId = client.deleteObject(request -> request.bucket(bucket).key("a")).versionId();
 
     assertThat(listVersionIds()).containsExactly(metadataId, secondId, "null");
@@ -92,17 +93,15 @@ class VersioningIT {
     assertS3Error("MethodNotAllowed", () -> getText("a", markerId));
     assertS3Error("NoSuchVersion", () -> getText("b", secondId));
     assertS3Error("InvalidArgument", () -> getText("a", "3"));
-    assertThat(
-            client
-                .copyObject(request ->
-                    request
-                        .sourceBucket(bucket)
-                        .sourceKey("a")
-                        .sourceVersionId("null")
-                        .destinationBucket(bucket)
-                        .destinationKey("a"))
-                .copySourceVersionId())
-        .isEqualTo("null");
+    CopyObjectResponse revertingCopy =
+        client.copyObject(request ->
+            request
+                .sourceBucket(bucket)
+                .sourceKey("a")
+                .sourceVersionId("null")
+                .destinationBucket(bucket)
+                .destinationKey("a"));
+    assertCopyHeader(revertingCopy, revertingCopy.copySourceVersionId(), "null");
     assertThat(getText("a", null)).isEqualTo("unversioned");
 
     DeleteObjectsResponse response =
@@ -222,7 +221,7 @@ class VersioningIT {
                 request -> request.bucket(bucket).key("a").objectLockLegalHoldStatus("ON"),
                 RequestBody.empty())
             .versionId();
-    Instant retainUntil = Instant.now().plusSeconds(15);
+    Instant retainUntil = Instant.now().plusSeconds(30);
     client.putObject(
         request ->
             request
@@ -316,6 +315,12 @@ class VersioningIT {
         .stream()
         .map(ObjectVersion::versionId)
         .toList();
+  }
+
+  /** A copy that had to send whitespace has no Content-Length, and none of the result's headers. */
+  private static void assertCopyHeader(CopyObjectResponse copy, String actual, String expected) {
+    boolean sentWhitespace = copy.sdkHttpResponse().firstMatchingHeader("Content-Length").isEmpty();
+    assertThat(actual).isEqualTo(sentWhitespace ? null : expected);
   }
 
   private static CommandResult runCommand(Object... arguments) {
