@@ -13,6 +13,12 @@ A bucket is what a shard called a subscriber, with an id from the same sequence,
 
 Subscribers can now change the cluster's version. A snapshot used to copy three maps of all subscribers for each change, and a poll scanned them all. Snapshots now copy only the affected hash partitions, and polls read an index by version. These two were changed before the first measurement, so their gains are unknown.
 
+### A gateway with an outdated record
+
+The first version assumed that a lag of milliseconds was harmless. The audit (a model's) paused one gateway, deleted and recreated a bucket through another, and stored an object. The first gateway then read the closed id and answered `NoSuchKey`. A gateway that is cut off could do so for 60 s.
+
+A shard now rejects reads and deletions in a closed bucket, at the cost of one more point read. The gateway then refreshes its record, and answers 503 if a new bucket has appeared. HeadBucket and CreateBucket ask the shard too. Asking the cluster group for each request would have made every read depend on it. ListBuckets, GetBucketLocation and the rights of a key can still be outdated for that time.
+
 ## Append keys
 
 The gateway cannot decide whether a PUT overwrites, because two writes may race. It sends the restriction, and the shard checks it in the command that commits. An upload records the append key that began it. Otherwise a stolen key could abort other clients' uploads, or replace their parts.

@@ -3,8 +3,11 @@ package io.wimbrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wimbrel.admin.query.ClusterAccess;
+import io.wimbrel.protocol.cluster.OwnedBucket;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.security.BearerToken;
+import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.hosts.v1.HostFault;
@@ -168,6 +171,15 @@ class ProvisioningIT {
     assertS3Error("NoSuchBucket", () -> owner.listObjects(request -> request.bucket("mail")));
     deleteObjects("photos");
     deleteObjects("acme");
+    // As after an interrupted deletion, the record names a bucket that its shard has closed.
+    var access = new ClusterAccess(cluster.getClient().getContext());
+    OwnedBucket photos = access.fetchBucket("photos");
+    access.callShard(
+        photos.getShardId(),
+        NamespaceServiceGrpc.getCloseSubscriberMethod(),
+        ClusterAccess.createHeader(photos));
+    assertS3Error("NoSuchBucket", () -> owner.listObjects(request -> request.bucket("photos")));
+    assertS3Error("NoSuchBucket", () -> deleteObjects("photos"));
 
     callApi("DELETE", "/acme", "");
 

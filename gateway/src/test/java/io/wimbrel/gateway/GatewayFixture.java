@@ -78,6 +78,7 @@ final class GatewayFixture implements AutoCloseable {
   final ObjectStore store;
   volatile boolean leaderReachable = true;
   volatile RequestLog requestLog = (_, _) -> {};
+  volatile Runnable refreshHandler = () -> {};
   volatile int featureLevel = FeatureLevels.getSupportedLevel();
   volatile Function<SubscriberChange, Subscriber> changeHandler =
       _ -> {
@@ -99,6 +100,11 @@ final class GatewayFixture implements AutoCloseable {
               SubscriberRecords.findBucket(owner, name).stream()
                   .map(bucket -> new OwnedBucket(owner, bucket)))
           .findFirst();
+    }
+
+    @Override
+    public void awaitRefresh() {
+      refreshHandler.run();
     }
 
     @Override

@@ -13,8 +13,10 @@ import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.BucketRecord;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.ListUploadsRequest;
 import io.wimbrel.protocol.v1.ListVersionsRequest;
 import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
+import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.protocol.v1.SubscriberChange;
 import io.wimbrel.protocol.v1.SubscriberServiceGrpc;
@@ -189,7 +191,7 @@ public final class SubscriberControl {
     Subscriber subscriber = access.fetchSubscriber(name);
     if (subscriber.getAdditionalBucketsCount() > 0) {
       SubscriberRecords.listBuckets(subscriber)
-          .forEach(bucket -> requireNoFiles(access, new OwnedBucket(subscriber, bucket)));
+          .forEach(bucket -> requireEmpty(access, new OwnedBucket(subscriber, bucket)));
     }
     for (BucketRecord bucket : subscriber.getAdditionalBucketsList()) {
       closeBucket(access, new OwnedBucket(subscriber, bucket));
@@ -227,17 +229,34 @@ public final class SubscriberControl {
   }
 
   /** Keeps a deletion that is certain to fail from removing the empty buckets. */
-  private static void requireNoFiles(ClusterAccess access, OwnedBucket bucket) {
-    var request = ListVersionsRequest.newBuilder();
-    request.getListingBuilder().setHeader(ClusterAccess.createHeader(bucket)).setMaxEntries(1);
-    if (access
-            .callShard(
-                bucket.getShardId(), VersionServiceGrpc.getListVersionsMethod(), request.build())
-            .getVersionsCount()
-        > 0) {
+  private static void requireEmpty(ClusterAccess access, OwnedBucket bucket) {
+    RequestHeader header = ClusterAccess.createHeader(bucket);
+    var versions = ListVersionsRequest.newBuilder();
+    versions.getListingBuilder().setHeader(header).setMaxEntries(1);
+    var uploads = ListUploadsRequest.newBuilder().setHeader(header).setMaxEntries(1);
+    int shardId = bucket.getShardId();
+    int entryCount;
+    try {
+      entryCount =
+          access
+                  .callShard(shardId, VersionServiceGrpc.getListVersionsMethod(), versions.build())
+                  .getVersionsCount()
+              + access
+                  .callShard(shardId, NamespaceServiceGrpc.getListUploadsMethod(), uploads.build())
+                  .getUploadsCount();
+    } catch (StatusRuntimeException e) {
+      // An interrupted deletion has closed the bucket.
+      if (String.valueOf(e.getStatus().getDescription()).startsWith("NoSuchBucket")) {
+        return;
+      }
+      throw e;
+    }
+    if (entryCount > 0) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
-              "bucket " + bucket.getName() + " is not empty; delete its files and versions first")
+              "bucket "
+                  + bucket.getName()
+                  + " is not empty; delete its files, versions and multipart uploads first")
           .asRuntimeException();
     }
   }

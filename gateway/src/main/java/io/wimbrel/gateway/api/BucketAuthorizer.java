@@ -9,6 +9,7 @@ import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.protocol.cluster.OwnedBucket;
 import io.wimbrel.protocol.cluster.SubscriberRecords;
 import io.wimbrel.protocol.v1.BucketRecord;
+import java.util.List;
 
 /**
  * Confines a caller to its subscriber's buckets, and to the access, bucket and prefix of its key.
@@ -46,6 +47,22 @@ record BucketAuthorizer(SubscriberDirectory subscribers) {
     BucketRecord bucket = resolveBucket(caller, source.bucket());
     caller.checkPrefix(source.key());
     return bucket;
+  }
+
+  /**
+   * Call it when a shard has answered NoSuchBucket. Throws ServiceUnavailable if the subscriber has
+   * a bucket that caller's record lacks, because that may have the name of the deleted one.
+   */
+  void requireCurrentBuckets(Caller caller) {
+    subscribers.awaitRefresh();
+    List<BucketRecord> knownBuckets = caller.subscriber().getAdditionalBucketsList();
+    if (subscribers
+        .findByAccessKey(caller.key().getAccessKeyId())
+        .filter(current -> !knownBuckets.containsAll(current.getAdditionalBucketsList()))
+        .isPresent()) {
+      throw S3Error.SERVICE_UNAVAILABLE.createException(
+          "the subscriber's buckets changed during the request");
+    }
   }
 
   /** objectKey is empty for a change of the bucket, which only a key without a prefix passes. */

@@ -99,7 +99,7 @@ final class BucketOperations {
     String name = exchange.request().address().bucket();
     Caller caller = exchange.getBucket().getCaller();
     Optional<XmlElement> setting = findUnsupportedSetting(exchange);
-    Optional<BucketRecord> existing = SubscriberRecords.findBucket(caller.subscriber(), name);
+    Optional<BucketRecord> existing = findOpenBucket(exchange, name);
     if (existing.isPresent()) {
       if (setting.isPresent()) {
         throw S3Error.BUCKET_ALREADY_OWNED_BY_YOU.createException(
@@ -122,6 +122,28 @@ final class BucketOperations {
     return SubscriberRecords.findBucket(changed, name).orElseThrow();
   }
 
+  /** The record of a closed bucket is outdated, or remains from an interrupted deletion. */
+  private Optional<BucketRecord> findOpenBucket(Exchange exchange, String name) {
+    Caller caller = exchange.getBucket().getCaller();
+    Optional<BucketRecord> recorded = SubscriberRecords.findBucket(caller.subscriber(), name);
+    try {
+      recorded.map(exchange.getBucket()::openSibling).ifPresent(Bucket::checkOpen);
+      return recorded;
+    } catch (GatewayException e) {
+      if (e.getError() != S3Error.NO_SUCH_BUCKET) {
+        throw e;
+      }
+    }
+    requireFeatureLevel();
+    return removeRecord(caller, recorded.orElseThrow().getBucketId(), name);
+  }
+
+  /** Removes the record of a closed bucket, and returns its successor with that name, if any. */
+  private Optional<BucketRecord> removeRecord(Caller caller, int bucketId, String name) {
+    return SubscriberRecords.findBucket(
+        commitChange(caller, SubscriberChange.newBuilder().setDeleteBucket(bucketId)), name);
+  }
+
   /** Closing the bucket first keeps a concurrent upload from being lost. */
   void deleteBucket(Exchange exchange) {
     requireFeatureLevel();
@@ -135,8 +157,10 @@ final class BucketOperations {
       abortUploads(exchange);
       bucket.closeBucket();
     }
-    commitChange(
-        bucket.getCaller(), SubscriberChange.newBuilder().setDeleteBucket(bucket.getBucketId()));
+    if (removeRecord(bucket.getCaller(), bucket.getBucketId(), bucket.getName()).isPresent()) {
+      throw S3Error.SERVICE_UNAVAILABLE.createException(
+          "bucket " + bucket.getName() + " was created again during the request");
+    }
     exchange.response().setStatus(204);
   }
 
@@ -198,6 +222,7 @@ final class BucketOperations {
   }
 
   static void headBucket(Exchange exchange) {
+    exchange.getBucket().checkOpen();
     exchange.response().setHeader("x-amz-bucket-region", REGION);
   }
 

@@ -146,6 +146,11 @@ public final class S3Handler extends Handler.Abstract {
             ? store.holdPieces(exchange.getBucket())
             : null) {
       executeOperation(operation, exchange);
+    } catch (GatewayException e) {
+      if (e.getError() == S3Error.NO_SUCH_BUCKET) {
+        authorizer.requireCurrentBuckets(exchange.getBucket().getCaller());
+      }
+      throw e;
     }
   }
 

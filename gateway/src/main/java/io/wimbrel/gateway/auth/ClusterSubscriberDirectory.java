@@ -80,6 +80,11 @@ public final class ClusterSubscriberDirectory implements SubscriberDirectory {
   }
 
   @Override
+  public void awaitRefresh() {
+    Rpcs.await(scheduleRefresh());
+  }
+
+  @Override
   public int getFeatureLevel() {
     return snapshot.get().getFeatureLevel();
   }
@@ -118,7 +123,7 @@ public final class ClusterSubscriberDirectory implements SubscriberDirectory {
         return Optional.of(record);
       }
     }
-    Rpcs.await(scheduleRefresh());
+    awaitRefresh();
     return Optional.ofNullable(lookup.apply(snapshot.get()));
   }
 

@@ -13,6 +13,9 @@ public interface SubscriberDirectory {
   /** Confirms that a bucket is absent as {@link #findByAccessKey} does. */
   Optional<OwnedBucket> findBucket(String name);
 
+  /** Waits until the directory has every acknowledged change, or throws UNAVAILABLE. */
+  void awaitRefresh();
+
   int getFeatureLevel();
 
   /** Returns the changed record once this directory has it. Throws the cluster group's status. */

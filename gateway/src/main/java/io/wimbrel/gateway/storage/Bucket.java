@@ -364,6 +364,11 @@ public final class Bucket {
             createIdentifiedHeader(getWriteEpoch(), caller.subscriber()).build(), key, uploadId));
   }
 
+  /** Throws NoSuchBucket if the shard has closed the bucket, which a gateway may learn later. */
+  public void checkOpen() {
+    findFile("", "", 0, 0);
+  }
+
   /** Throws BucketNotEmpty, or else makes the shard reject every later write. */
   public void closeBucket() {
     callShard(NamespaceServiceGrpc.getCloseSubscriberMethod(), createWriteHeader().build());

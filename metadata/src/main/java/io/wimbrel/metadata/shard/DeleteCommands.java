@@ -5,6 +5,7 @@ import io.wimbrel.metadata.shard.v1.ExpiredVersion;
 import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.shard.v1.WriteResult;
 import io.wimbrel.protocol.cluster.VersionIds;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.BucketSettings;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.DeleteOptions;
@@ -34,6 +35,9 @@ final class DeleteCommands {
   /** Deletes a prefix of the keys, each of which succeeds or fails by itself. */
   void deleteFiles(DeleteFilesRequest request, WriteResult.Builder result) {
     RequestHeader header = request.getHeader();
+    if (context.getFeatureLevel() >= FeatureLevels.LEVEL_4) {
+      context.rows.requireOpen(header.getSubscriberId());
+    }
     request.getKeysList().forEach(key -> AppendRules.requireMutableKey(header, key));
     VersionRows bucket = versions.openBucket(header.getSubscriberId());
     Versioning versioning = bucket.readSettings().getVersioning();

@@ -2,7 +2,6 @@ package io.wimbrel.metadata.shard;
 
 import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.shard.v1.WriteResult;
-import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.BucketSettings;
 import io.wimbrel.protocol.v1.ChunkRecord;
@@ -167,22 +166,10 @@ final class FileCommands {
         ShardKeys.encodeKey(ShardKeys.CLOSED_SUBSCRIBERS, subscriberId), new byte[0]);
   }
 
-  boolean isClosed(int subscriberId) {
-    return context.batch.getValue(
-            ReadPurpose.CLIENT, ShardKeys.encodeKey(ShardKeys.CLOSED_SUBSCRIBERS, subscriberId))
-        != null;
-  }
-
-  void requireOpen(int subscriberId) {
-    if (isClosed(subscriberId)) {
-      throw new RejectedRequestException("NoSuchBucket", "the bucket has been deleted");
-    }
-  }
-
   /** Rejects the request if condition is not met, or if the caller may not write key. */
   Target checkCondition(
       RequestHeader header, BucketSettings settings, String key, WriteCondition condition) {
-    requireOpen(header.getSubscriberId());
+    context.rows.requireOpen(header.getSubscriberId());
     VersionRows bucket = versions.openBucket(header.getSubscriberId());
     FileRow current = bucket.findCurrent(key);
     FileRow file = current == null || current.getInfo().getDeleteMarker() ? null : current;

@@ -171,6 +171,11 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
         _ -> memoryBytes,
         () -> getReplica(header).fetchCurrentState(),
         state ->
-            state.queryRows(ReadPurpose.CLIENT, rows -> query.apply(rows, state.getHostTable())));
+            state.queryRows(
+                ReadPurpose.CLIENT,
+                rows -> {
+                  rows.requireOpen(header.getSubscriberId());
+                  return query.apply(rows, state.getHostTable());
+                }));
   }
 }

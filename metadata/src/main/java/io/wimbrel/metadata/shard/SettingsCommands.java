@@ -29,7 +29,7 @@ final class SettingsCommands {
     RequestHeader header = request.getHeader();
     // The empty key, which no file has, stands for the bucket.
     AppendRules.requireMutableKey(header, "");
-    files.requireOpen(header.getSubscriberId());
+    context.rows.requireOpen(header.getSubscriberId());
     if (new UsageTable(context).needsCounting()) {
       throw new RejectedRequestException(
           "ServiceUnavailable", "the shard is still counting its files after an upgrade");

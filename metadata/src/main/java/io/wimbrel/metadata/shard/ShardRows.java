@@ -71,6 +71,18 @@ record ShardRows(StoreReader reader, ReadPurpose purpose) {
         });
   }
 
+  boolean isClosed(int bucketId) {
+    return reader.getValue(purpose, ShardKeys.encodeKey(ShardKeys.CLOSED_SUBSCRIBERS, bucketId))
+        != null;
+  }
+
+  /** Keeps a caller with an outdated id from taking a deleted bucket for its empty successor. */
+  void requireOpen(int bucketId) {
+    if (isClosed(bucketId)) {
+      throw new RejectedRequestException("NoSuchBucket", "the bucket has been deleted");
+    }
+  }
+
   /** Returns the counters, which are all 0 before the first command. */
   ShardCounters readCounters() {
     return Objects.requireNonNullElse(

@@ -280,7 +280,7 @@ final class UploadCommands {
   void closeSubscriber(int subscriberId) {
     files.requireNoFiles(subscriberId);
     // A repeated call succeeds, even if the first one ran below level 3.
-    if (isLevel3() && !files.isClosed(subscriberId)) {
+    if (isLevel3() && !context.rows.isClosed(subscriberId)) {
       context.rows.forEachRow(
           ShardKeys.encodeUploadPrefix(subscriberId, ""),
           UploadRow.parser(),
@@ -301,7 +301,7 @@ final class UploadCommands {
 
   private void requireOpen(int subscriberId) {
     if (isLevel3()) {
-      files.requireOpen(subscriberId);
+      context.rows.requireOpen(subscriberId);
     }
   }
 

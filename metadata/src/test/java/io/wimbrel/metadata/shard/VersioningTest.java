@@ -239,7 +239,7 @@ class VersioningTest extends VersionFixture {
         () -> Rpcs.await(shard.replica.closeSubscriber(TestShard.createHeader())));
     deleteVersion("a", markerId);
     Rpcs.await(shard.replica.closeSubscriber(TestShard.createHeader()));
-    assertThat(deleteVersion("a", "").getDeleteMarkerId()).isEmpty();
+    assertRejected("NoSuchBucket", () -> deleteVersion("a", ""));
     assertRejected("NoSuchBucket", () -> setVersioning(Versioning.VERSIONING_ENABLED));
   }
 
