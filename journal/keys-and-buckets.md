@@ -52,4 +52,4 @@ The admin token is in every Prometheus configuration, and whoever creates a key 
 | 64 concurrent commands, each after its own read of the cluster version | 92.6 s | 2 s later |
 | **One read per batch** | 51.4 s | 31 s later |
 
-A batch is one entry in the history of actions, which keeps only 1,000.
+Without batches, 16 clients created 5,000 subscribers in 7.0 s, on shared cores. A batch is one entry in the history of actions, which keeps only 1,000.

@@ -1,4 +1,4 @@
-// Shows health values and the drill-down from subscribers to chunks.
+// Shows health values and the drill-down from buckets to chunks.
 
 import { fetchResult } from "./api.js";
 import { MAX_ROW_COUNT, createBadge, createElement, createLimitNote, createLink, createTable, getElement, refreshPanel } from "./elements.js";
@@ -44,7 +44,7 @@ function createChunkRow(chunk) {
 }
 
 export function refreshBrowser() {
-  const createRootLink = () => createPathLink("", "All subscribers");
+  const createRootLink = () => createPathLink("", "All buckets");
   const createChildren = ({ entry, explanation }) => {
     const segments = entry.path.match(/[^/]*\/|[^/]+$/g) ?? [];
     const links = segments.map((segment, index) => createPathLink(segments.slice(0, index + 1).join(""), segment));
