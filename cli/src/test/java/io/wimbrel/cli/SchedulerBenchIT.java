@@ -43,7 +43,8 @@ class SchedulerBenchIT {
       String config = " --json --config " + cluster.getLayout().getConfigFile();
       runBenchmark("load --chunks 5001" + config).parseJson();
 
-      JsonNode result = runBenchmark("measure --workers 4" + config).parseJson();
+      JsonNode result =
+          runBenchmark("measure --workers 4 --max-duration-s 600" + config).parseJson();
 
       assertThat(result.get("repaired_chunks").asInt()).isEqualTo(5001);
     }
