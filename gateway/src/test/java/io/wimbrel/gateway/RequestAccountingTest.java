@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.eclipse.jetty.server.RequestLog;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 import tools.jackson.databind.JsonNode;
 
@@ -56,6 +58,18 @@ class RequestAccountingTest {
     assertThat(entry.get("downloaded_bytes").asInt()).isEqualTo(5000);
     assertThat(entry.propertyNames()).contains("time", "request_id", "duration_ms");
     assertThat(lines).allSatisfy(line -> assertThat(line).doesNotContain("\n", "\r", "\u001b"));
+  }
+
+  @Test
+  void logsEveryKeyOfBatchDeletion() {
+    var objects =
+        Stream.of("a", "b").map(key -> ObjectIdentifier.builder().key(key).build()).toList();
+    gateway.client.deleteObjects(
+        request -> request.bucket(BUCKET).delete(delete -> delete.objects(objects)));
+
+    assertThat(awaitEntry("DELETE_OBJECTS").get("objects").findValuesAsString("key"))
+        .containsExactly("a", "b");
+    assertThat(getUsage().getDeleteRequests()).isEqualTo(1);
   }
 
   @Test

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class RequestTrace {
   private static final String ATTRIBUTE = RequestTrace.class.getName();
 
-  /** An object that DeleteObjects was to delete. */
-  record Deletion(String key, @Nullable String versionId) {}
+  /** An object that DeleteObjects named. versionId is empty for the current version. */
+  record Deletion(String key, String versionId) {}
 
   final String requestId;
   final List<Deletion> deletions = new ArrayList<>();
@@ -57,7 +57,7 @@ public final class RequestTrace {
     this.error = error;
   }
 
-  public void addDeletion(String key, @Nullable String versionId) {
+  public void addDeletion(String key, String versionId) {
     deletions.add(new Deletion(key, versionId));
   }
 }

@@ -79,6 +79,7 @@ final class DeleteOperations {
     List<Deletion> allowed = new ArrayList<>();
     int entryBytes = 0;
     for (Deletion deletion : batch.deletions()) {
+      exchange.trace().addDeletion(deletion.key(), deletion.options().getVersionId());
       try {
         exchange.getBucket().getCaller().checkFullAccess(deletion.key());
       } catch (GatewayException e) {

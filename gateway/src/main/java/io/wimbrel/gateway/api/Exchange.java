@@ -1,5 +1,6 @@
 package io.wimbrel.gateway.api;
 
+import io.wimbrel.gateway.accounting.RequestTrace;
 import io.wimbrel.gateway.auth.SignedBody;
 import io.wimbrel.gateway.checksum.ChecksumAlgorithm;
 import io.wimbrel.gateway.http.S3Error;
@@ -24,7 +25,8 @@ record Exchange(
     SignedBody body,
     S3Response response,
     Requester requester,
-    ObjectStore store) {
+    ObjectStore store,
+    RequestTrace trace) {
   private static final int MAX_DOCUMENT_BYTES = 8 << 20;
 
   /** Covers a document, and later its text as strings and in the shard request. */

@@ -112,7 +112,7 @@ public final class S3Handler extends Handler.Abstract {
         admitRequest(
             openRequest,
             operation,
-            new Exchange(request, signed.body(), response, requester, store));
+            new Exchange(request, signed.body(), response, requester, store, trace));
       }
     } catch (IOException | RuntimeException e) {
       failure = translateFailure(e, requestId);

@@ -19,7 +19,7 @@ record HostTrafficMeter(UsageReporter reporter) {
   }
 
   /** A call that is cancelled, as when another host was faster, is no failure of its host. */
-  static void addCall(DailyUsage.Builder usage, HostCall<?> call) {
+  private static void addCall(DailyUsage.Builder usage, HostCall<?> call) {
     boolean write = call.request.type() == Frame.Type.WRITE;
     int wholeBytes = write ? call.request.payloadLength() : call.responseBytes;
     int byteCount = call.isCompletedExceptionally() ? call.transferredBytes : wholeBytes;
