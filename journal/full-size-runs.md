@@ -10,6 +10,7 @@ One machine cannot answer these, because it has neither 5,000 links nor real TCP
 4. On 500 machines again: what do the three outages take without the profiler, with batched control messages and the faster detection?
 5. On 36 host machines: why does the first wave of a replayed outage take whole pieces and leave the slow links idle, which requests do its last repairs wait for, and do hosts now keep their rates through a failover?
 6. On 36 host machines again: do [the changes to the first wave](first-wave.md) gain as much with real TCP as in simulation?
+7. On 36 host machines: does a longer survey help the first wave, and do node certificates, chunk keys from the shard and the new lease rules slow the emergency?
 
 The machines, links and halved bytes are those of [the baseline](full-size-baseline.md), which took 106.4 s. Smaller runs keep its ratios, so their limits are the same. No more than 500 machines were requested. Every figure is one run. All clusters together used 814 core-hours.
 
@@ -63,8 +64,8 @@ The last chunks to become known were those that churn put at risk. The next tabl
 
 From 33 to 51 s it ran as on 70 machines: 5,700 chunks/s at health 18 on full links. The rest of the time went to three periods.
 
-- **0 to 18 s.** The hypervisor withheld 1.9 of the 4 cores of the metadata leader's machine, on average over the run, and 0.6 to 0.8 of the other metadata machines'. Three quarters of the outage were detected after 6 s. The scheduler then could not renew its lease, and two shards lagged, so 4,900 chunks were granted from 6 to 12 s. Nothing moves leadership away from a slow node.
-- **54 to 78 s, after the leaders were killed.** Grants fell to 1,000 to 1,600 per second from 63 to 75 s. From 66 s they went to only 22 to 25 of 126 workers, while the median worker was idle. **The cause is not known.** On 20 and 70 machines the emergency had nearly ended by then.
+- **0 to 18 s.** The hypervisor withheld 1.9 of the 4 cores of the metadata leader's machine, on average over the run, and 0.6 to 0.8 of the other metadata machines'. Three quarters of the outage were detected after 6 s. The scheduler then could not renew its lease, and two shards lagged, so 4,900 chunks were granted from 6 to 12 s. Leadership [now leaves a slow node](slow-metadata-node.md).
+- **54 to 78 s, after the leaders were killed.** Grants fell to 1,000 to 1,600 per second from 63 to 75 s. From 66 s they went to only 22 to 25 of 126 workers, while the median worker was idle. [Expired leases had idled them](dispatch-at-full-size.md). On 20 and 70 machines the emergency had nearly ended by then.
 - **After each such gap.** Hosts reported as little as a quarter of their rates: the median fast link 93 Mbit/s instead of 350. Plans then took whole pieces, so a chunk cost 7.2 pieces instead of 5.6. A simulation reproduced that with [jitter on a lightly used link](bug-jitter-collapses-link-rate.md), which was fixed after these runs.
 
 ### `outage-1000`: a failover, and chunks left at exactly 20
@@ -73,7 +74,7 @@ About 20 s after the outage, the machines of 7 workers and 28 hosts lost power d
 
 ### `outage-400`: detection and the tail
 
-Ninety percent were safe after 8.8 s, of which detection took 3. The last tenth took 5 s more on idle links. Its latest chunks had been granted at 3 s, and waited about 10 s for a first piece or for their lease to expire. Which hosts they waited for was not recorded. The slow uplinks were only 43% busy.
+Ninety percent were safe after 8.8 s, of which detection took 3. The last tenth took 5 s more on idle links. Its latest chunks had been granted at 3 s, and waited about 10 s for a first piece or for their lease to expire. They were on [six slow workers](dispatch-at-full-size.md). The slow uplinks were only 43% busy.
 
 ## The profiler stalled the first cluster
 

@@ -141,6 +141,7 @@ class ContinuousBackupIT {
 
   /** Waits for an acknowledgement that is at least delay from now. */
   private void awaitWrites(Duration delay) {
+    await().atMost(TIMEOUT).until(() -> writes.size() > 50);
     Instant time = Instant.now().plus(delay);
     await()
         .atMost(TIMEOUT)
