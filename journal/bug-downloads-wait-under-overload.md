@@ -1,6 +1,6 @@
 # Reads of saved files wait for minutes under overload
 
-Status: open where downloads themselves exceed what their links carry, and otherwise fixed
+Status: fixed; [admission](admission.md) later added the preemption of stalled downloads
 
 ## Symptom
 
@@ -36,6 +36,6 @@ One direction alone runs up to a quarter fewer transfers where memory is the lim
 
 ## Tests
 
-The four tests of slow transfers in `OverloadIsolationTest` failed without the fix. `startsDownloadWhileManySlowDownloadsOfItsSubscriberRun` is expected to fail.
+The four tests of slow transfers in `OverloadIsolationTest` failed without the fix. `startsDownloadWhileManySlowDownloadsOfItsSubscriberRun` failed until then.
 
 `startsDownloadWhileSlowDownloadPrefetches` replaces an expected failure of `LimitsTest`, whose precondition was the bug: that one download holds all working memory.

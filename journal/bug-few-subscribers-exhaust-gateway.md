@@ -24,4 +24,4 @@ Busy buckets share 3,072 slots. Under contention, slow uploads make more and sho
 
 ## Test
 
-`RequestSlotsTest.keepsSlotsForOthersAfterHundredBucketsHaveTakenAllTheyCan` and the three tests of yielding in `SlowRequestTest` failed with the fix disabled.
+`RequestAdmissionTest.keepsSlotsForOthersAfterHundredSubscribersHaveTakenAllTheyCan` and the three tests of yielding in `SlowRequestTest` failed with the fix disabled.

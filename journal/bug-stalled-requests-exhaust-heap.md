@@ -1,6 +1,6 @@
 # Stalled requests exhausted a small gateway's heap
 
-Status: fixed for requests; the number of connections without one is still unlimited
+Status: fixed; [admission](admission.md) later limited idle connections
 
 ## Symptom
 
@@ -25,6 +25,6 @@ Rejected: a larger minimum heap, which stops existing configurations; and a limi
 
 ## Tests
 
-In `GatewayHeapTest`, 7 cases failed with fixed limits, and `endsFailedUploadsBeyondRequestLimitWithoutTheirBodies` without the second change. The former check arithmetic against the measured sizes, and would not notice a larger buffer. `boundsIdleConnectionsByTheHeap` is expected to fail.
+In `GatewayHeapTest`, 7 cases failed with fixed limits, and `endsFailedUploadsBeyondRequestLimitWithoutTheirBodies` without the second change. The former check arithmetic against the measured sizes, and would not notice a larger buffer. `boundsIdleConnectionsByTheHeap` failed until then.
 
 With the first change, the tester's script passed at 352 and 512 MiB without a full collection. Variants passed at 128, 256 and 1,024 MiB, and with eight subscribers at 512 MiB.

@@ -1,6 +1,6 @@
 # A streaming copy's uploads wait for the slots of its own downloads
 
-Status: open
+Status: fixed by [admission](admission.md)
 
 Found by the tester of [the limits for small heaps](bug-stalled-requests-exhaust-heap.md) (a model), in one run. With a 128 MiB heap, `rclone copy --transfers 8` of 90 MB files took 94 s with one `RequestTimeout`, against 17 s before that fix. It succeeded.
 
@@ -8,10 +8,6 @@ Found by the tester of [the limits for small heaps](bug-stalled-requests-exhaust
 
 By reading, the eight GETs hold all of the bucket's slots and wait for their PUTs, until the idle timeout ends one. That took 1,024 transfers before, and should take 138 with 512 MiB.
 
-## Why it is open
-
-No fix was tried; keeping a quarter of the slots from downloads may suffice. The limits stay, because without them the gateway crashes for all subscribers.
-
 ## Test
 
-`GatewayHeapTest.admitsUploadBesideBlockedDownloadsOfItsBucket` is expected to fail.
+`GatewayHeapTest.admitsUploadBesideBlockedDownloadsOfItsSubscriber` failed without the fix.

@@ -1,5 +1,7 @@
 # Admitting downloads that can finish
 
+[Stream windows](stream-windows.md) later replaced the fixed window, and [admission](admission.md) added preemption.
+
 ## Problem
 
 In `restore-peak`, 421 of 2,917 requests failed, some after their first byte. A download queued for memory before every chunk, and failed after 20 s. The default budget allowed 17 chunk reads at once; 18 chunks/s of 1.75 s each need 32 on average. A request fetched only four chunks at a time, so a file of six took two rounds.
