@@ -5,6 +5,7 @@ import pathlib
 import sys
 import time
 
+from accounts import create_key_clients
 from assertions import record_failure
 from availability import find_unexplained_failures
 from checks import CHECKS
@@ -12,6 +13,7 @@ from cluster import Cluster, collect_garbage
 from phases import PHASES
 from record import check_record, save_record
 from upgrade import upgrade_cluster
+from version_workload import VersionWorkload
 from workload import Workload
 
 PHASE_INTERVAL_S = 5
@@ -38,14 +40,21 @@ def run_phases(cluster, workload, arguments):
         if arguments.upgrade_from:
             with workload.report_requests("upgrade"), record_failure("upgrade", workload):
                 upgrade_cluster(cluster, workload, arguments.program, arguments.seed)
-        for name in arguments.phases:
-            with workload.report_requests(name):
-                with record_failure(name, workload):
-                    PHASES[name](cluster, workload)
-                time.sleep(PHASE_INTERVAL_S)
+        workload.append_clients = create_key_clients(cluster, "key", "create", workload.bucket, "--access=append")
+        versions = VersionWorkload(cluster, workload, "versioned")
+        with versions.run_clients(arguments.seed):
+            time.sleep(PHASE_INTERVAL_S)
+            for name in arguments.phases:
+                with workload.report_requests(name):
+                    with record_failure(name, workload):
+                        PHASES[name](cluster, workload)
+                    time.sleep(PHASE_INTERVAL_S)
     for request in find_unexplained_failures(workload.requests, workload.outages):
         workload.violations.append(f"no outage explains {request}")
         print(workload.violations[-1], flush=True)
+    versions.read_back()
+    with record_failure("delete_subscriber", workload):
+        versions.delete_subscriber()
 
 
 def run_checks(cluster, workload, names):
@@ -80,6 +89,8 @@ def main():
         "trash_retention_s": 40,
         "metadata_replacement_delay_s": 30,
     }
+    if not arguments.upgrade_from:
+        settings["lifecycle_day_s"] = 20
     program = arguments.upgrade_from or arguments.program
     cluster = Cluster(program, arguments.output_dir.resolve() / "cluster", arguments.base_port, settings)
     try:

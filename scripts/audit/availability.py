@@ -5,7 +5,14 @@ import collections
 # The time after an outage for elections and for the detection of returned hosts.
 RECOVERY_S = 10
 CONFLICT_MESSAGES = ("was overwritten or deleted", "changed during the request")
-WRITE_ACTIONS = {"put_object", "put_conditionally", "upload_parts", "delete_object", "copy_onto_source"}
+WRITE_ACTIONS = {
+    "put_object",
+    "put_conditionally",
+    "put_with_append_key",
+    "upload_parts",
+    "delete_object",
+    "copy_onto_source",
+}
 
 # error_code and error_message are None after a success.
 Request = collections.namedtuple("Request", "start end action key error_code error_message")

@@ -1,5 +1,6 @@
 """The checks of single promises. Each takes the cluster and the workload, and runs after the clients stop."""
 
+import account_checks
 import cluster_checks
 import piece_checks
 import report_checks
@@ -18,10 +19,18 @@ CHECKS = {
         s3_checks.paginate_listings,
         s3_checks.finish_deleted_download,
         s3_checks.isolate_stalled_subscriber,
+        account_checks.confine_append_key,
+        account_checks.overtake_with_append_key,
+        account_checks.confine_restricted_key,
+        account_checks.recreate_bucket,
+        account_checks.refuse_subscriber_deletion,
+        account_checks.enforce_quota,
+        account_checks.bill_once,
         cluster_checks.encrypt_stored_data,
         cluster_checks.upload_to_few_hosts,
         cluster_checks.predict_outage,
         cluster_checks.repair_open_upload,
+        cluster_checks.repair_old_version,
         cluster_checks.limit_repair_traffic,
         piece_checks.complete_chunk,
         piece_checks.count_returned_pieces,
@@ -29,6 +38,7 @@ CHECKS = {
         piece_checks.damage_host_index,
         report_checks.record_incident,
         cluster_checks.quarantine_corrupt_host,
+        cluster_checks.restore_versions,
         cluster_checks.restore_backup,
         cluster_checks.recover_lost_majority,
         report_checks.report_total_outage,

@@ -7,10 +7,12 @@ import signal
 import time
 
 from assertions import require_at_most, require_equal, require_error
-from cluster import HOST_COUNT, METADATA_NAMES, wait_until
-from outages import leave_hosts_online, pause_repair, select_hosts, take_hosts_offline
+from cluster import HOST_COUNT, METADATA_NAMES, Cluster, wait_until
+from outages import leave_hosts_online, pause_repair, recover_hosts, select_hosts, take_hosts_offline, wait_for_repair
 from phases import wait_for_replicas
 from s3_checks import create_subscriber_client
+from version_workload import VersionWorkload
+from workload import Workload
 
 
 def list_holders(cluster, request):
@@ -102,6 +104,27 @@ def repair_open_upload(cluster, workload):
         require_equal("the content", client.get_object(**request)["Body"].read(), b"content")
 
 
+def repair_old_version(cluster: Cluster, workload: Workload) -> None:
+    """A version behind a delete marker is reported, repaired, and then readable from rebuilt pieces alone."""
+    client = create_subscriber_client(cluster, "create", "repaired")
+    client.put_bucket_versioning(Bucket="repaired", VersioningConfiguration={"Status": "Enabled"})
+    request, content = {"Bucket": "repaired", "Key": "key"}, random.Random(1).randbytes(workload.chunk_bytes)
+    with pause_repair(cluster):
+        version_id = client.put_object(**request, Body=content)["VersionId"]
+        host_ids = list_holders(cluster, request)
+        client.delete_object(**request)
+        cluster.run_command("gc", "--grace-s", 1)
+        take_hosts_offline(cluster, host_ids[9:])
+        paths = [file["path"] for file in cluster.query_json("files", "--unavailable", "--limit", 10_000)]
+        require_equal("the count of unavailable entries", paths.count(f"repaired/key?versionId={version_id}"), 1)
+        recover_hosts(cluster, host_ids[9:10])
+        cluster.run_command("repair", "resume")
+        wait_for_repair(cluster)
+        cluster.run_command("repair", "pause")
+        take_hosts_offline(cluster, host_ids[:10])
+        require_equal("the content", client.get_object(**request, VersionId=version_id)["Body"].read(), content)
+
+
 def limit_repair_traffic(cluster, workload):
     """Each repair downloads at least one chunk's bytes. The tolerance is 2 s of traffic."""
     request = {"Bucket": workload.bucket, "Key": "limited"}
@@ -137,6 +160,28 @@ def quarantine_corrupt_host(cluster, workload):
     wait_until("its piece is not live", lambda: host_id not in list_holders(cluster, request))
 
 
+def restore_metadata(cluster: Cluster, *arguments: object) -> None:
+    cluster.send_signal(signal.SIGKILL, *METADATA_NAMES)
+    for name in METADATA_NAMES:
+        shutil.rmtree(cluster.directory / "nodes" / name)
+    cluster.run_command("metadata", "restore", "--data-dir", cluster.directory / "nodes/metadata-0", *arguments)
+    cluster.start_processes()
+    cluster.run_command("gc", "--restore")
+
+
+def restore_versions(cluster: Cluster, workload: Workload) -> None:
+    """Versions, locks, settings, usage and bills outlast the loss of every metadata node after backup_lag_s."""
+    versions = VersionWorkload(cluster, workload, "restored")
+    with versions.run_clients(seed=1):
+        time.sleep(20)
+    time.sleep(cluster.read_config()["backup_lag_s"])
+    restore_metadata(cluster)
+    with versions.run_clients(seed=2):
+        time.sleep(20)
+    versions.read_back()
+    versions.delete_subscriber()
+
+
 def restore_backup(cluster, workload):
     """A restore returns every file, although later deletions were collected and repair moved pieces.
 
@@ -152,12 +197,7 @@ def restore_backup(cluster, workload):
     for key in workload.saved_keys[-50:]:
         workload.clients[0].delete_object(Bucket=workload.bucket, Key=key)
     cluster.run_command("gc", "--grace-s", 1)
-    cluster.send_signal(signal.SIGKILL, *METADATA_NAMES)
-    for name in METADATA_NAMES:
-        shutil.rmtree(cluster.directory / "nodes" / name)
-    cluster.run_command("metadata", "restore", "--data-dir", cluster.directory / "nodes/metadata-0", backup_directory)
-    cluster.start_processes()
-    cluster.run_command("gc", "--restore")
+    restore_metadata(cluster, backup_directory)
     workload.read_back()
     require_error("InvalidAccessKeyId", revoked_client.list_objects_v2, Bucket="rotated")
     current_client.list_objects_v2(Bucket="rotated")

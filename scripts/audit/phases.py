@@ -3,6 +3,7 @@
 import collections
 import concurrent.futures
 import contextlib
+import json
 import random
 import shutil
 import signal
@@ -66,6 +67,28 @@ def drain_hosts(cluster, workload):
     host_ids = health["chunks"][0]["hosts"][:3]
     cluster.run_command("host", "drain", "--wait", *host_ids)
     cluster.run_command("host", "remove", *host_ids)
+
+
+def recode_chunks(cluster: Cluster, _: Workload) -> None:
+    """Converts stored chunks to the other code, while hosts fail and a worker is killed."""
+    config_path = cluster.directory / "recoding.json"
+    config_path.write_text(json.dumps(cluster.read_config() | {"erasure_code": "reed_solomon"}))
+
+    def wait_for_chunks(chunk_count: int) -> None:
+        wait_until(
+            f"{chunk_count} chunks are recoded",
+            lambda: cluster.query_json("repair", "recode", "status")["recoded_chunks"] >= chunk_count,
+        )
+
+    cluster.run_command("repair", "recode", "start", "--config", config_path)
+    try:
+        wait_for_chunks(50)
+        cluster.run_command("fault", "hosts_offline", "--count", 5, "--duration-s", 10)
+        cluster.send_signal(signal.SIGKILL, "worker-0")
+        cluster.start_processes()
+        wait_for_chunks(500)
+    finally:
+        cluster.run_command("repair", "recode", "stop")
 
 
 def pause_roles(cluster, workload):
@@ -216,6 +239,7 @@ PHASES = {
         leave_ten_pieces,
         damage_hosts,
         drain_hosts,
+        recode_chunks,
         pause_roles,
         kill_all_processes,
         replace_metadata_disks,

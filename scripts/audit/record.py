@@ -1,15 +1,18 @@
 """Saves, loads and checks the record of a workload."""
 
+import collections
 import dataclasses
 import json
 
 from linearizability import Operation, find_violation
+from version_rules import find_version_violations
 from workload import CONTENDED_KEYS
 
 
 def save_record(workload, output_directory):
     record = {
         "operations": list(map(dataclasses.asdict, workload.operations)),
+        "version_events": list(map(repr, workload.version_events)),
         "requests": workload.requests,
         "contents": {etag: (content.start, content.stop) for etag, content in workload.slices_by_etag.items()},
     }
@@ -26,10 +29,11 @@ def check_record(workload):
     """Prints a summary, and returns the exit status."""
     operations_by_key = workload.group_operations()
     violations = [f"no order explains {found}" for found in map(find_violation, operations_by_key.values()) if found]
-    violations += workload.violations
+    violations += find_version_violations(workload.version_events) + workload.violations
     summary = {
         "successful_actions": sum(request.error_code is None for request in workload.requests),
         "checked_operations": len(workload.operations),
+        "version_events": collections.Counter(type(event).__name__ for event in workload.version_events),
         "keys": len(operations_by_key),
         "rejected_stale_histories": count_rejected_stale_histories(operations_by_key),
         "violations": violations,

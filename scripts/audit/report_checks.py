@@ -44,7 +44,7 @@ def report_loss(cluster, workload):
                 chunk["hosts"] += set(current_chunk["hosts"]) - set(chunk["hosts"])
         lost_keys = list_lost_keys(online_ids)
         require_equal("the existence of lost and readable files", 0 < len(lost_keys) < len(sizes), True)
-        compare_loss_lists(cluster, bucket, sizes, lost_keys)
+        compare_loss_lists(cluster, bucket, sizes, lost_keys, count_part_bytes(client, bucket))
         require_error("ServiceUnavailable", client.get_object, Bucket=bucket, Key=min(lost_keys, key=sizes.get))
         ranking = cluster.query_json("loss")["recovery"]["hosts"]
         ranked_ids = [host["host_id"] for host in ranking]
@@ -60,8 +60,17 @@ def report_loss(cluster, workload):
             list(executor.map(lambda key: workload.read_object(client, key, random.Random(1)), readable_keys))
 
 
-def compare_loss_lists(cluster, bucket, sizes, lost_keys):
-    usage = {"name": bucket, "files": len(sizes), "bytes": sum(sizes.values())}
+def count_part_bytes(client, bucket: str) -> int:
+    """The uploads that faults have interrupted count toward the usage."""
+    return sum(
+        part["Size"]
+        for upload in client.list_multipart_uploads(Bucket=bucket).get("Uploads", [])
+        for part in client.list_parts(Bucket=bucket, Key=upload["Key"], UploadId=upload["UploadId"]).get("Parts", [])
+    )
+
+
+def compare_loss_lists(cluster, bucket, sizes, lost_keys, part_bytes):
+    usage = {"name": bucket, "files": len(sizes), "bytes": sum(sizes.values()) + part_bytes}
     loss = {"unavailable_files": len(lost_keys), "unavailable_bytes": sum(map(sizes.get, lost_keys))}
     require_equal("the usage", cluster.query_json("subscriber", "usage"), [usage])
     require_equal("the affected subscribers", cluster.query_json("loss")["subscribers"], [usage | loss])

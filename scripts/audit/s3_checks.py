@@ -10,8 +10,9 @@ import unittest.mock
 
 import botocore.auth
 import urllib3
+from accounts import create_key_clients
 from assertions import require_at_most, require_equal, require_error, try_request
-from cluster import parse_environment, wait_until
+from cluster import wait_until
 from workload import MIN_PART_BYTES, create_client
 
 CHECKSUM_BYTES = {
@@ -25,8 +26,7 @@ CHECKSUM_BYTES = {
 
 
 def create_subscriber_client(cluster, command, name):
-    key_pair = parse_environment(cluster.run_command("subscriber", command, name))
-    return create_client(cluster.environment | key_pair, cluster.endpoints[0])
+    return create_key_clients(cluster, command, name)[0]
 
 
 def preserve_keys(_, workload):

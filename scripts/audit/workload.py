@@ -3,6 +3,7 @@
 import collections
 import concurrent.futures
 import contextlib
+import functools
 import hashlib
 import itertools
 import math
@@ -12,6 +13,7 @@ import ssl
 import threading
 import time
 import urllib.parse
+from collections.abc import Callable, Iterator
 
 import boto3
 import botocore.config
@@ -31,6 +33,8 @@ class Workload:
     def __init__(self, environment, endpoints, chunk_bytes):
         self.clients = [create_client(environment, endpoint) for endpoint in endpoints]
         self.ready_clients = self.clients
+        # One client with an append key per gateway, once the feature level allows such a key.
+        self.append_clients = []
         self.tls_context = ssl.create_default_context(cafile=environment.get("AWS_CA_BUNDLE"))
         self.bucket = environment["WIMBREL_BUCKET"]
         self.chunk_bytes = chunk_bytes
@@ -40,25 +44,14 @@ class Workload:
         self.source_etags = {}
         self.saved_keys = []
         self.operations = []
+        self.version_events = []
         self.requests = []
         self.outages = []
         self.violations = []
 
-    @contextlib.contextmanager
     def run_clients(self, seed, *background_tasks):
-        """Runs the clients and background_tasks, which take a stop event, until the block ends."""
-        stop_event = threading.Event()
-        with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT + len(background_tasks)) as executor:
-            futures = [executor.submit(task, stop_event) for task in background_tasks] + [
-                executor.submit(self.run_client, seed * CLIENT_COUNT + index, stop_event)
-                for index in range(CLIENT_COUNT)
-            ]
-            try:
-                yield
-            finally:
-                stop_event.set()
-            for future in futures:
-                future.result()
+        clients = [functools.partial(self.run_client, seed * CLIENT_COUNT + index) for index in range(CLIENT_COUNT)]
+        return run_tasks(*background_tasks, *clients)
 
     @contextlib.contextmanager
     def report_requests(self, label):
@@ -83,6 +76,7 @@ class Workload:
         weights = {
             self.put_object: 20,
             self.put_conditionally: 8,
+            self.put_with_append_key: 6,
             self.upload_parts: 1,
             self.abandon_upload: 2,
             self.delete_object: 5,
@@ -104,10 +98,12 @@ class Workload:
                 time.sleep(0.2)
 
     def read_back(self, excluded_keys=frozenset()):
-        keys = list(self.group_operations().keys() - excluded_keys)
+        self.read_keys(self.read_object, list(self.group_operations().keys() - excluded_keys))
+
+    def read_keys(self, action: Callable, keys: list[str]) -> None:
         generator = random.Random(0)
         with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as executor:
-            error_codes = executor.map(lambda key: self.send_request(self.read_object, key, generator), keys)
+            error_codes = executor.map(lambda key: self.send_request(action, key, generator), keys)
         self.violations += [f"{key} is unreadable at the end: {code}" for key, code in zip(keys, error_codes) if code]
 
     def group_operations(self):
@@ -146,7 +142,7 @@ class Workload:
             response = send()
         except REQUEST_ERRORS as error:
             error_code = get_error_code(error)
-            if error_code in ("PreconditionFailed", "NoSuchKey"):
+            if error_code in ("PreconditionFailed", "NoSuchKey") or (error_code, expected) == ("AccessDenied", ABSENT):
                 self.record_rejection(key, start, expected, error_code)
                 return
             self.operations.append(Operation(key, start, math.inf, expected, written))
@@ -158,8 +154,8 @@ class Workload:
             self.saved_keys.append(key)
 
     def record_rejection(self, key, start, expected, error_code):
-        """A rejected write is a read: of any other value after a 412, and of ABSENT after a 404."""
-        if expected and error_code == "PreconditionFailed":
+        """A rejected write is a read: of any other value after a 412 or 403, and of ABSENT after a 404."""
+        if expected and error_code != "NoSuchKey":
             self.operations.append(Operation(key, start, time.monotonic(), rejected=expected))
         elif expected not in (None, ABSENT):
             self.record_read(key, start, ABSENT)
@@ -170,9 +166,10 @@ class Workload:
         self.operations.append(Operation(key, start, time.monotonic(), etag.strip('"')))
 
     def put_object(self, client, key, generator, expected=None, size=None):
+        """The condition that an append key implies is not sent."""
         content = self.draw_content(generator, size)
         request = {"Bucket": self.bucket, "Key": key, "Body": self.content_pool[content]}
-        if expected:
+        if expected and client not in self.append_clients:
             request |= {"IfNoneMatch": "*"} if expected == ABSENT else {"IfMatch": expected}
         etag = hashlib.md5(request["Body"]).hexdigest()
         self.slices_by_etag[etag] = content
@@ -181,6 +178,10 @@ class Workload:
     def put_conditionally(self, client, key, generator):
         etag = self.read_object(client, key, generator, byte_range=(0, 0))
         self.put_object(client, key, generator, expected=etag)
+
+    def put_with_append_key(self, client, key: str, generator: random.Random) -> None:
+        if self.append_clients:
+            self.put_object(self.append_clients[self.clients.index(client)], key, generator, expected=ABSENT)
 
     def upload_parts(self, client, key, generator):
         content = self.draw_content(generator, MIN_PART_BYTES + generator.randint(1, 1 << 20))
@@ -255,7 +256,7 @@ class Workload:
             return ABSENT
         etag = response["ETag"].strip('"')
         self.record_read(key, start, etag)
-        expected = memoryview(self.content_pool)[self.slices_by_etag.get(etag, slice(0))]
+        expected = self.get_content(etag)
         if byte_range:
             expected = expected[byte_range[0] : byte_range[1] + 1]
         if generator.random() < 0.02:
@@ -266,6 +267,9 @@ class Workload:
         finally:
             response["Body"].close()
         return etag
+
+    def get_content(self, etag: str) -> memoryview:
+        return memoryview(self.content_pool)[self.slices_by_etag.get(etag, slice(0))]
 
     def compare_body(self, key, body, expected, max_bytes):
         offset = 0
@@ -301,6 +305,20 @@ class Workload:
             self.violations.append(f"a listing is unsorted or repeats a key: {entries}")
         for key in CONTENDED_KEYS:
             self.record_read(key, start, etags.get(key, ABSENT))
+
+
+@contextlib.contextmanager
+def run_tasks(*tasks: Callable[[threading.Event], None]) -> Iterator[None]:
+    """Runs tasks, which take a stop event, until the block ends."""
+    stop_event = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor(len(tasks)) as executor:
+        futures = [executor.submit(task, stop_event) for task in tasks]
+        try:
+            yield
+        finally:
+            stop_event.set()
+        for future in futures:
+            future.result()
 
 
 def create_client(environment, endpoint):
