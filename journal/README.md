@@ -24,6 +24,7 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Control messages of many workers](control-messages.md)
 - [A timed pause for planned maintenance](timed-pause.md)
 - [Recoding stored chunks](recoding.md)
+- [Idle workers and the tail, on 5,000 hosts](dispatch-at-full-size.md)
 
 ## Transfers and coding
 
@@ -50,6 +51,7 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Contributions that hosts compute](contributions.md)
 - [Started repairs that worse chunks overtake](overtaken-repairs.md)
 - [Hosts that share a link](shared-host-links.md)
+- [The first wave of an outage](first-wave.md)
 
 ## Hosts
 
@@ -86,6 +88,8 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [A backup target that can be verified](backup-target-identity.md)
 - [Deleting frees space](earliest-restorable-time.md)
 - [Recovery from the backup target and saved credentials](recovery-from-backup.md)
+- [Stale backup targets when every metadata node is lost](stale-backup-targets.md)
+- [One slow metadata node](slow-metadata-node.md)
 
 ## S3
 
@@ -94,6 +98,16 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Small S3 requests](small-requests.md)
 - [Sharing a gateway's memory](gateway-memory.md)
 - [Admitting downloads that can finish](download-admission.md)
+- [One admission rule for a gateway](admission.md)
+- [Storing object versions](object-versions.md)
+- [The time that ends a retention](retention-clock.md)
+
+## Subscribers and security
+
+- [Several keys and buckets per subscriber](keys-and-buckets.md)
+- [Usage and quotas](quotas.md)
+- [Billing records](billing-records.md)
+- [Rotating the master key and the hosts' secrets](key-rotation.md)
 
 ## Operation
 
@@ -122,10 +136,13 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Independent review of changed fault tests and the transfer path](test-review.md)
 - [Faults with pieces large enough for both codes](generated-emergencies.md)
 - [Independent check of continuous backup, recoding and the upgrade](check-backups-and-recoding.md)
+- [Audit of versions, locks, key rights and bills](version-audit.md)
+- [The bucket and checksum tests of ceph/s3-tests](s3-tests-buckets.md)
 
 ## Measurements
 
 - [Benchmark runs](benchmark-runs.md)
+- [Figures of replaced designs](earlier-figures.md)
 - [The baseline](baseline.md)
 - [Comparing with the peers on two machines](peer-comparison.md)
 - [Wide-area runs](wide-area-runs.md)

@@ -114,7 +114,7 @@ Seeds 11, 12 and 13, on builds from `cdbe364a` to `08e1309b`, shortened to 80–
 
 The limit assumes 3 s of detection. `wasted_bytes` includes protocol overhead and the repairs that the end of a run interrupts; cancelled, failed and redundant requests were under 1%. [The journal](wide-area-runs.md) has the other runs, failed ones included, and the causes of the misses.
 
-On one 32-core VM with those rates imposed by the kernel, no latency and about 540 chunks at risk, time to safety was 1.10; 1.12; 1.18 times its limit at `2bdb481a`, and 1.62; 1.56; 1.93 at `0529017`. Restore p95 was 1.06; 0.92; 1.23 s, against 2.14; 1.71; 4.08. That driver is not in this repository; [`one-machine.json`](../docs/scenarios.md#links) is similar.
+On one 32-core VM with those rates imposed by the kernel, no latency and about 540 chunks at risk, time to safety was 1.10; 1.12; 1.18 times its limit at `2bdb481a`, and 1.62; 1.56; 1.93 at `0529017`. Restore p95 was 1.06; 0.92; 1.23 s, against 2.14; 1.71; 4.08. That driver is not in this repository; [`one-machine.json`](../docs/scenarios.md#links-and-disks) is similar.
 
 ## Loopback, on 8 cores
 

@@ -4,7 +4,7 @@
 
 Full scale had been shown only without piece bytes. `scenarios/distributed/emergency.json` loads 380,000 chunks of 6.7 MB on 5,000 hosts, 372,000 of them at 20 pieces. Then 400 hosts vanish. The rehearsals scale its hosts, chunks and workers in proportion, and have a churn of 10% per hour instead of 3%.
 
-Each one-core host VM serves seven hosts, which share one link of seven times their [reference rate](../docs/benchmarks.md#wide-area-links), with the reference round trips and loss. It stores about 7 GB and has 4 GiB of memory, so many reads reach the disk. Workers have two cores. All traffic passes through a tunnel process that uses the VM's own cores. Every figure is one run.
+Each one-core host VM serves seven hosts, which share one link of seven times their [reference rate](earlier-figures.md#wide-area-links), with the reference round trips and loss. It stores about 7 GB and has 4 GiB of memory, so many reads reach the disk. Workers have two cores. All traffic passes through a tunnel process that uses the VM's own cores. Every figure is one run.
 
 The *TCP limit* is 3 s of detection plus one download of each chunk at risk, at the rate of `MeshBenchmark` from the host VMs to the worker VMs. It is about 10% below the report's `limit_s`, because a VM keeps its whole link when one of its hosts vanishes. `MeshBenchmark` used to draw a peer for each block, which would have collected its connections on the slow links and raised the limit. Each connection now keeps its peer.
 

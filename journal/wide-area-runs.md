@@ -1,6 +1,6 @@
 # Wide-area runs
 
-[Benchmarks](../docs/benchmarks.md#wide-area-links) has the cluster and the current figures. These are all other runs, and the causes of the missed targets. Each figure is one run on shared AMD EPYC VMs. The runs were shortened to end soon after safety.
+[Figures of replaced designs](earlier-figures.md#wide-area-links) has the cluster and the final figures. These are all other runs, and the causes of the missed targets. Each figure is one run on shared AMD EPYC VMs. The runs were shortened to end soon after safety.
 
 ## `deep-outage`
 
