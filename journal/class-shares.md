@@ -64,3 +64,9 @@ One run each, two at a time on 8 cores. The later build also has the lease table
 | | After | 13.5 | 100 | 142; 255 | 118 |
 
 **Two of the four client percentiles are clearly worse.** In `4002`, three times as many repairs ran, and routine repair now holds its reservation throughout, where it had half of the link until its worker stalled. We did not separate those causes. A lower bound than 15/16 would fail the case of 12.4 s per piece, which has under 2 s of slack.
+
+## Rules in detail
+
+These are the rules and constants at `ea886b6f`. [The manual](../docs/transfers.md) explains the model.
+
+Repair also has a *reservation*, so that clients cannot stall it on a slow link: its first transfer gets the share that moves it in 6 s, up to 15/16. Clients that were idle get 32 KiB ahead of that.

@@ -94,3 +94,19 @@ Among 100 hosts with 1.2 s, 40 runs marked one running host, against none before
 - **A limit of 0.5% instead of 0.1%** marked one in three runs.
 
 Failed hosts that had been slow still wait up to 5 s, and so do all hosts if lateness strikes them at random. The change has not run at full size.
+
+## Rules in detail
+
+These are the rules and constants at `ea886b6f`. [The manual](../docs/failover.md) explains the model.
+
+The cluster group's leader probes each host every 0.25 to 2 s, depending on their number. That is at most 500 probes per second up to 1,000 hosts, and 2,500 at 5,000. When unusually many probes are delayed, it *sweeps*: it probes every host at once, at most twice a second.
+
+A host is marked offline when two other metadata nodes, or the only one that answers, cannot reach it either, and its silence has lasted for the longest of these times:
+
+| Silence | Protects |
+| --- | --- |
+| 1.75 s | Every host |
+| 3.5 s until it has answered this node once | Every host, while a new leader connects |
+| Its recent latency plus 1.5 s, or twice that latency | A distant host, or one on a saturated link |
+| 1.5 times its longest stall, up to 5 s. Stalls are forgotten after 10 minutes without a late answer. | A busy host |
+| 5 s while over 5% of the hosts answer late, unless silent hosts outnumber them four to one | Hosts that are overloaded together. One that answered promptly until then is exempt, unless such hosts keep becoming late. |

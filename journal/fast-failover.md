@@ -59,3 +59,13 @@ In that run `status` took up to 5 s around the end of the emergency. This is sti
 ## Reads by clients
 
 The same run reported 22.7 million `client` reads for 50,000 files. They come from loading, not from requests: in `outage-400`, 57,883 of 59,826 preceded the run. The loader sends at most 4 MiB per request, which was one chunk. By the code, such a chunk costs nine reads: five for its append, three scans of its extent, and one for the trace. The report adds up all five replicas. 380,000 chunks thus explain 17 million, and about 22 reads per file and replica the rest. Nothing was changed.
+
+## Rules in detail
+
+These are the rules and constants at `ea886b6f`. [The manual](../docs/failover.md) explains the model.
+
+The most advanced voter starts an election when a majority has heard no leader for 0.4 s, if every other voter refuses connections. If one is silent instead, it waits 1.8 s. Otherwise Raft's random timeout of 2 to 5 s applies. A call that has waited for 1.5 s, or a third of its timeout, asks the other nodes for a new leader.
+
+A node is *slow* if its timers fire 5 ms late on average, and three times as late as another's, as when a hypervisor withholds a third of its CPU time. After 15 s its groups move their leadership to other voters, until it recovers.
+
+The leading scheduler renews a lease of 3 s from the cluster group five times a second, and grants nothing without it. A standby takes over 3.3 s after the last renewal. A new cluster leader learns from its voters when that renewal can last have succeeded, so the lease runs out during the election. Below [feature level](../docs/replication.md#feature-levels) 4 it allows 4.4 s, for the leases of older builds.

@@ -240,3 +240,16 @@ The whole benchmark with `--surplus-pieces 10`, alternating builds; every run wa
 Memory is unchanged at 1.72 to 1.73 GiB. One host takes 81 to 83 ms, but took 112 ms against 88 in the last row. The gain is about 14%, and the margin of 2 to 19% is within the VM's noise. A cold outage still waits for 1.2 GB from the disk, and a fully repaired index has more entries in newer runs, which cost three passes each.
 
 Wrong guess: that vector decoding, untried since the third round, was the remaining gain. Not tried: several blocks per read, and a sweep in chunk order.
+
+## Rules in detail
+
+These are the rules and constants at `ea886b6f`. [The manual](../docs/health.md) explains the model.
+
+From feature level 3, a new file below more than 32 directories is an entry of its 32nd, which bounds the cost of a key. A query for a deeper directory scans its files. No size depends on how many chunks are degraded. A shard addresses at most 2^30 chunks of 62 pieces, 2^29 files and 2^29 directories.
+
+- **Schedulable health** covers the [waiting](../docs/guarantees.md) chunks that are neither queued nor unavailable.
+- **When hosts fail or return,** only their lists in the index are read. A small batch propagates each change upward; a large one recomputes the tree. `impact` uses a copy of the states. See the [measured times](../docs/benchmarks.md#health).
+- **`fsck`** compares each such list's length and hash with the chunk table, without the shard's lock.
+- **Warm-up.** A process with a large shard first applies host events to a small one in the temporary directory, so that a real outage runs compiled code.
+- **Writes wait** while merging is behind, at over 24 runs.
+- **Restart** opens a checkpoint, or rebuilds everything from the chunk table.

@@ -105,3 +105,14 @@ maximum, and two runs of the chosen policy differ more than the policies do.
   in one change: 1,507.
 
 [restore-latency.md](restore-latency.md) continues with client reads.
+
+## Rules in detail
+
+These are the rules and constants at `ea886b6f`. [The manual](../docs/transfers.md) explains the model.
+
+Candidates are drawn in proportion to free space, within the [domains' caps](../docs/providers.md). A chunk never has two pieces on one host, but an unreadable piece is rewritten in place if no other host is eligible.
+
+- **Hosts state their own space and provider.** So at most twice the median free space counts, and one address or IPv6 /64 prefix gets at most `total_pieces` − `min_upload_pieces` pieces of a chunk, or the lowest number that the other addresses allow. That cap overrides the others.
+- **A chunk at risk takes the fastest hosts.** Others accept any that would store the piece within 500 ms, or in four times the time of the rest, so that fast hosts do not collect all pieces. Under load, small repair writes share a few hosts at a time.
+- **A piece tries up to five hosts;** the last two avoid providers at which a write has failed. An upload also replaces a confirmed piece whose host has restarted or gone offline, and asks unreachable hosts again before it fails.
+- **Overdue writes without a replacement are abandoned** once an upload has `min_upload_pieces` and its [spread](../docs/providers.md#uploads-during-an-outage), or a repaired chunk is above `repair_threshold`.

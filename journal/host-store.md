@@ -54,3 +54,9 @@ These are CPU times of cached reads, alternating, on an overloaded 8-core VM. Th
 In a scenario with slow hosts, a file was deleted 1.7 s into an 18 s download. Garbage collection trashed its second chunk, and the download was aborted. Tracking downloads in the shard would add a write to each; it was not built. Instead, client reads now find trashed pieces, and background reads still do not.
 
 A client read can therefore report a trashed piece as readable. That is safe: a report applies only to a piece that its chunk references, and collection restores such a piece instead of deleting it.
+
+## Rules in detail
+
+These are the rules and constants at `ea886b6f`. [The manual](../docs/hosts.md) explains the model.
+
+Every piece is synced before its acknowledgement. Requests run by priority, but every fourth turn goes to the oldest, so none starves. Parity and rebuilt pieces bypass the page cache, and a read loads only the pages of its range. After a write error the log continues in a new segment. A start skips damaged sectors; compaction deletes a piece that fails its checksum or stays unreadable for 10 minutes.

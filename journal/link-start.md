@@ -69,3 +69,9 @@ A report counted all bytes in flight, although those of one round trip have left
 - A report omits reads that wait for the disk.
 - A link of 50 Mbit/s queues a first audit read too briefly to measure it. It reports no rate, and counts as fast.
 - On saturated processors, delays lower the measured rates, and the smaller slices then cost more CPU per byte.
+
+## Rules in detail
+
+These are the rules and constants at `ea886b6f`. [The manual](../docs/transfers.md) explains the model.
+
+**Rate.** No bandwidth is configured. Slices enter a link at its measured capacity, and slow down when the network's queue exceeds about one slice. A host measures its capacity from its first burst, such as an audit, and keeps it through 10 idle minutes. A worker or gateway limits its own link only when four hosts share a delay while it moves at least 80% of its peak rate. It then tells the hosts, so that they keep their rates.

@@ -87,3 +87,27 @@ One run of `./wimbrel scenario run scenarios/silent-loss.json --output-dir DIR` 
 | Quarantine of the 20 corrupting hosts | all within 59 s |
 | Audit threads of all metadata nodes, network threads excluded | 2% of a core |
 | Collection pass over one shard of 4.0–6.3 million pieces, otherwise idle | 4.9–8.6 s |
+
+## Rules in detail
+
+These are the rules and constants at `ea886b6f`. [The manual](../docs/maintenance.md) explains the model.
+
+Every 2 s a leader rereads the pieces of unavailable chunks, least healthy first, up to 20,000 chunks per second. It also asks each offline host for one frame. If enough hosts answer to rebuild a chunk, it is repaired before all others.
+
+A leader compares a host's listing with the chunk table when it starts to lead, when the host restarts, returns or changes audit state, and during collection. It *searches* all hosts when a restored cluster finds hosts offline, and when unavailable chunks change. While any remain, it searches again after 10 s, and then at tripling intervals up to `gc_interval_s`.
+
+A referenced piece is marked unreadable if missing, and restored if trashed. An unreferenced piece that verifies whole is adopted by an unavailable chunk that lacks it; of more than a million, each search takes a random million. Pieces from before the last [fence](../docs/maintenance.md#garbage-collection) or metadata restore are also adopted by the million least healthy other chunks.
+
+A record names a host once. An adopted piece replaces its host's recorded piece if that is not live, or if another host can supply it to an unavailable chunk. Such a chunk also adopts from quarantined hosts. Its repair can also read a host's second piece, so any 10 distinct pieces recover it.
+
+Memory limits a node to 64 listings at once. Hosts that have used the least time go first, and one that has used far more than a waiting host is interrupted and queued again. An attempt ends after 2 minutes, and is retried with a backoff. 400 stalling hosts delay a short listing by about 12 s, and one of 40 s by about 4 minutes (simulated).
+
+1. Starts a new epoch, and gives writes in progress 60 s to commit.
+2. Commits a *fence*, after which it rejects commits of pieces from older epochs. A gateway leases the epoch of its uncommitted chunks, and the fence stays below leased epochs, so an upload is not rejected for being slow. The lease of a gateway that stops answering expires after 20 s.
+3. Reads all references, including unreadable pieces and open uploads. Chunks whose keys are damaged, up to 1,000, then count as unavailable, and the log names them.
+4. Reconciles each online host. An incomplete listing changes nothing.
+5. Trashes unreferenced pieces of those epochs, except those of unavailable chunks. Running downloads can still read them.
+6. Deletes unreferenced trash older than `trash_retention_s`.
+7. Releases [surplus spare pieces](../docs/returned-pieces.md#rules) of up to a million chunks.
+
+A pass keeps a million references in memory, and writes the rest to the data directory, at 16 bytes each. It uses at most a quarter of the free space; hosts that do not fit wait for the others, and for another scan.

@@ -59,3 +59,9 @@ With 5,000 connections a cipher's state is never in the cache, and an AES-GCM ta
 Commit 94178a1 did not reproduce the first row. One run with 5,000 hosts, 300,000 pieces and client priority was stopped after its second round, which made 46,000 reads/s at 49 µs and 41,000 writes/s at 69 µs. The cause was not investigated.
 
 With background priority, commit 9cb5d4b made a constant 22,000 to 23,000 requests/s at 19 to 23 µs on a loaded machine, which is consistent with the [flush limit](request-batching.md). The benchmark therefore uses client priority.
+
+## Rules in detail
+
+These are the rules and constants at `ea886b6f`. [The manual](../docs/hosts.md) explains the model.
+
+A host accepts 4,096 authenticated connections with 4,096 open requests each. A process keeps 4,096 unauthenticated ones, and closes the oldest for a new one. A host closes a connection after 30 s without authentication, 30–60 s of silence inside a payload (12 s while other writes wait for memory), or 120 s without acknowledgements. Large writes may buffer a sixth of the heap (16–256 MiB), and small ones as much again; beyond that they wait in priority order. A quarter of that memory is reserved for clients and chunks at risk. The index takes 38–57 bytes of memory per piece.

@@ -70,3 +70,14 @@ Copies alone would move about 50 MB, so even the unlimited host had some pieces 
 ## The order of moves
 
 A request first shared the flag of drains, so its chunk was ordered by health, and a move at 28 could start before a drain at 30. Requesting only while no shard has a waiting chunk would still let earlier requests pass a new drain. So requests left the health tree, and have a rank above every health, which the scheduler orders like any other. That also ended their withdrawal during each checkpoint.
+
+## Rules in detail
+
+These are the rules and constants at `ea886b6f`. [The manual](../docs/providers.md) explains the model.
+
+From feature level 4, once a host is 80% full, the cluster group's leader plans where the stored data fits. The plan depends only on the hosts' sizes and the amount of data, so moves never cycle.
+
+- **Caps** rise until the data takes at most 80% of what fits, but not above 18.
+- **A host's share** is proportional to its size, within the caps and one piece per chunk. Uploads use first the hosts that these limits keep from filling.
+- **Pieces move** if uploads could use under 95% of the attainable space: from hosts that are 85% full and above their share, to hosts below theirs. `spread.rebalancing_hosts` counts the former.
+- **A host that is imported again with less capacity** than it uses sheds pieces until it is 80% full.

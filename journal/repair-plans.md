@@ -63,3 +63,13 @@ In the 33.6 s of `skewed-links`, the medium and slow uplinks were 97 to 100% bus
 With `erasure_code` set to `reed_solomon`, the final engine took 15.1 s on `outage-400` and 48.2 s on `outage-1000`, in one run each on 16 cores. That is 1.18 and 1.04 times `limit_s`, against 1.26 and 1.11 for c54e3a56. So the code accounts for most of the gain.
 
 [Contributions](contributions.md#hard-disks) compares the plans on the hard-disk model.
+
+## Rules in detail
+
+These are the rules and constants at `ea886b6f`. [The manual](../docs/transfers.md) explains the model.
+
+A read takes the plan that ends first, and decodes only if that is clearly faster. A repair takes the one that adds least to the backlogs of its sources' links and disks; during an outage no link counts as idle. A chunk at risk builds spare pieces first, and more of them to skip slow hosts. Frames that have arrived cost nothing in a later plan.
+
+A contribution to a spare piece is a stored range. For any other, the host reads its whole piece, so busy hard disks make whole pieces cheaper. Hosts of protocol version 4 serve only stored bytes. A forged contribution counts as a corrupt piece.
+
+If the reliable hosts allow no plan, the download tries every recorded piece, including offline, quarantined and unreadable ones, and asks unreachable hosts again every 24 s. A repair's first attempt ends when offline hosts leave fewer than 10 sources. Missing, corrupt and recovered pieces are reported to the shard.

@@ -38,3 +38,13 @@ The penalty no longer costs anything, so it stays as the defence against hosts t
 - A download that has no plan asks its unreachable hosts again every 24 s. That replaces nothing: it is the only way to notice a returning host while another one trickles.
 - The budget of 4% for duplicates. A withdrawn request duplicates nothing and is exempt.
 - Writes do not repeat their survey, because they choose among all hosts.
+
+## Rules in detail
+
+These are the rules and constants at `ea886b6f`. [The manual](../docs/transfers.md) explains the model.
+
+A request is *overdue* when its remaining time exceeds two or three times what other hosts need. Its progress shows that time; for a late read that has not started, a repeated survey does. Such a read is withdrawn. Any other request stays, and the first answer wins; these duplicates may add 4% to the traffic, unless they are much later or their host is offline.
+
+A report is only a hint. A host whose requests become overdue is ranked by what it delivers, and no report can defer a replacement more than fourfold. A silent host is used last, probed, and reported to the failure detector.
+
+A request fails after 12 s without a byte, or after 5 minutes plus 1 s for each kB moved. One that waits for a link or a host's memory gets a few bytes regularly, so waiting is not mistaken for silence.

@@ -35,3 +35,17 @@ Shards act independently. Each waits 10 s, so that the others delete their unnee
 ## Measured
 
 One run of `scenarios/trash-pressure.json` on a shared machine: ten provider outages of 12 s on 100 half-full hosts of 1 MiB, then the loss of 40 hosts. No guarantee was violated, the passes freed 32 MB, and time to safety was 5.0 s. But repair was then blocked at health 21 for about a minute, so the backlog took 72 s to drain, and 4 of 28 uploads failed. The likely cause, not confirmed: garbage newer than the last fence cannot be collected until writes in progress have had their 60 s, and a reserve of 52 kB does not cover that.
+
+## Rules in detail
+
+These are the rules and constants at `ea886b6f`. [The manual](../docs/maintenance.md) explains the model.
+
+Trash uses capacity, so shards run extra passes for hosts that are low on space, with 8 bytes of memory per chunk. A piece above the fence cannot be deleted; a pass that finds one starts an epoch within 20 s, and fences it 60 s later. Surplus pieces wait only 10 s while no chunk needs repair.
+
+- **Below 10% free,** surplus pieces below the fence are released and deleted. So is the trash that nothing needs:
+  - A piece of an existing chunk that has 20 live pieces, or that same piece, on [checked hosts](../docs/maintenance.md#checked-hosts).
+  - A piece of a deleted chunk that was trashed before the [earliest restorable time](../docs/backup.md#restoring) and the oldest running download.
+- **From 7.5% to 5%,** the host keeps its space for uploads, moves between failure domains, and the pieces that bring a chunk at risk to 20. A safe chunk counts as blocked if only such hosts remain, and `host list` shows the condition `defers_routine_repair`.
+- **Below 5%,** the host refuses uploads, but not repairs. While too few hosts accept them, an upload gets 503 and writes no piece.
+
+If too few hosts have 7.5% free to take uploads, and restores need their trash, the earliest restorable time advances. Every 10 s the window halves; below 20 minutes it closes. Each step is stored in the backup target and raises `trash_expired_early` before anything is deleted. While the target is unusable, trash stays for `trash_retention_s`.

@@ -17,3 +17,13 @@ These were compared by analysis.
 A release gives up surplus, but never goes below 30 pieces. An 8% outage puts such a chunk at risk with a twentieth of the probability of one at 28, and those dominate the total. If no host returns, a chunk has no surplus, and keeps its spare pieces until churn removes them. Nine indexes last for three to nine emergencies of one chunk.
 
 The health index, the masks and the host formats already allowed 62 indexes. The only bounds of 40 were in commits, adoption, the index order and the count of hosts that proves a target exists.
+
+## Rules in detail
+
+These are the rules and constants at `ea886b6f`. [The manual](../docs/returned-pieces.md) explains the model.
+
+- A record has 40 ordinary indexes: a third more than `total_pieces`, up to 62. Each piece has its own index and host.
+- The product-matrix code adds the [spare indexes](../docs/formats/piece.md) 40 to 48 for chunks at risk, which take vacant ones first, never a live one, and then ordinary indexes. Routine repair only overwrites or moves a spare piece. Collection releases it once 30 others are live on checked hosts.
+- A repair first reuses the indexes of unreadable pieces, and of hosts that are draining, removed, quarantined or offline for `host_return_timeout_s` (6 hours, counted anew when a metadata node restarts). So it does with offline hosts whose return would bring a [large domain](../docs/providers.md) above 18 pieces. It then takes unused indexes, and last those of the hosts that left first.
+- Reads, audits and collection treat all recorded pieces alike. A returning host is [reconciled and audited](../docs/maintenance.md) at once; until then its pieces count toward health, but not toward `safe` or a release.
+- A drain, or a host that is low on space, releases a piece without a transfer if 30 others are live on [checked hosts](../docs/maintenance.md#checked-hosts) that are not draining. Otherwise a drain copies or rebuilds it. The piece leaves the record before it is deleted.

@@ -89,3 +89,21 @@ The first run of `scenarios/slow-sources.json` did not reach this code. Probes n
 ## Hosts that return with damage
 
 The [promise audit](promise-audit.md) returned 30 of 40 hosts with 30% of their pieces corrupt, and `status` said `safe` for 4.9 s. Calling health unknown for any suspect host would make it always unknown at 5,000 hosts. So it is unknown when the suspect and unaudited returned hosts exceed both 5% of the live ones and the number that a repaired chunk can lose safely. A returning host is also audited at once. The same reproduction then went from `unavailable` to `unknown`, and never showed `safe`. The auditor steps once per second, so a window of that length remains. Damage on a host that never leaves is unknown to the cluster until a sample finds it.
+
+## Rules in detail
+
+These are the rules and constants at `ea886b6f`. [The manual](../docs/maintenance.md) explains the model.
+
+Each host gets a *visit* every 54 s, and when it returns. A visit reads one frame, of at most 64 KiB, from each of 9 random pieces; the leaders divide those among them. By calculation, that catches a 30% loss within 2 minutes, and a 1% loss within an hour, with probability 99.8%. Each read has the lowest priority and its own 25 s, and is repeated at client priority if unanswered.
+
+| State | Entered after | Effect |
+| --- | --- | --- |
+| Suspect | A bad sample, a corrupt piece in a repair or download, or 3 visits with an unanswered read | The host is reconciled, and visited every 4 s; every third sample is then a computed contribution. A frame of each piece that a chunk's safety may depend on is read at urgent priority, worst chunk first. Those reads count as samples only if they take over 10 s or number 1,024. |
+| Quarantined | 4 further bad samples that make up 1% of those read, or 5 such visits | It gets no new pieces, and its pieces stop counting, except those of [unavailable chunks](../docs/maintenance.md#unavailable-chunks) that verify whole. |
+| Released | A complete listing, and 7 consecutive clean visits per bad sample (at most 70), at every leader | A quarantine ends once the last bad piece verifies, a listing explains the loss, or an hour passes without failure. |
+
+A valid frame says nothing about the rest of its piece. If most hosts are silent, or the node cannot probe the host either, silence only makes the host unverified and raises `audits_overdue`. Pieces marked unreadable are reread at 64 KiB/s per host and node, and count again if they verify.
+
+A host is *unverified* while it is suspect, after it ignores a read at client priority, and from a return or restart until a listing and a clean visit. Each node samples a return with a whole visit of its own. Health is reported as unknown if a shard is safe only with its unverified hosts, or if they exceed both 5% of the live hosts and the 8 that a repaired chunk can lose safely. `host remove` does not rely on unverified hosts either.
+
+A host is *checked* if it is not unverified, and the current shard leader has listed it. Only pieces on checked hosts justify the release or early deletion of another piece. The check is a sample, so slight damage can pass it.
