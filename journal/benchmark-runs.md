@@ -317,3 +317,21 @@ The failure, seed 38809, is a [missing trace event](history-checker.md#an-unreco
 - Completing an upload of 100,000 chunks checks their cached health in one command, which took 41 to 51 ms of CPU (`io.wimbrel.benchmarks.shard.ApplyBenchmark 300000 250`, three runs on 8 cores, shortly before `4c85b9a`). Reading the records instead took about 250 ms.
 - `scenario check` took 21 to 23 s with a 1.5 GiB heap for a 1.15 GB history of `mass-outage`, in three runs on 8 cores.
 - `scripts/test` took 16 minutes in one run on 8 cores. The Maven tests alone took 47 minutes on 2 cores.
+
+## The models of the policy comparison
+
+`bench policy` takes about 3 minutes, and writes `policy.json` and `policy.html`.
+
+| Policy | Order of repairs | Default detection delay |
+| --- | --- | --- |
+| `wimbrel` | Least healthy first, with the production health classes | 8 s |
+| `fifo_model` | As chunks reach the threshold | 8 s |
+| `full_scan_model` (Storj) | A 10-hour scan feeds a queue ordered by scanned health | 4 h |
+| `cached_health_model` (siad) | Worst directories first, by health recomputed hourly | 80 min |
+| `three_levels_model` (HDFS) | Health 10, then 11–16, then 17–25, each in arrival order | 630 s |
+
+There are 100,000 chunks on 5,000 hosts. Each hour 3% of the hosts go offline; half return after an hour on average, and empty hosts replace the rest. The bandwidth is 3 piece transfers per chunk and hour. Runs last 48 hours after a warm-up of 24.
+
+The trace `outage` removes 400 hosts, `repeated_outages` does so hourly six times, and `overload` follows one outage with 12% churn.
+
+A repair is instant once its bandwidth is available, and a return is detected at once. There is no Raft, RPC, client traffic or per-host limit. Queue capacities and scan periods do not scale with `--chunks`.

@@ -30,3 +30,17 @@ Nodes send their logs to the runner in blocks of 128 KiB. To size the merge and 
 | 18.3 million | 1.1 GB | 4.4 GB | 120 s; 226 s of CPU, on a shared 8-core VM |
 
 The expectation was that the history would need a binary format. It does not. The delivery itself has run only with six nodes.
+
+## Rules in detail
+
+These are the rules and constants at `a6fb5b91`. [The manual](../docs/distributed-scenarios.md) explains the model.
+
+Clocks need no synchronization. Each heartbeat's round trip bounds the offset from the runner's monotonic clock, and the merge converts all times to that clock. The report's `clock_error_bound_ms` gives the remaining error. The checker grants no tolerance for it, so it can cause a false violation, and can hide only one that is shorter than two such errors.
+
+The merge exits with status 2 if a log is missing, duplicated, truncated or from another run, if a clock jumps, or if an error bound exceeds 1 s.
+
+To include a failure of a whole machine, such as a power loss or a disconnected network, give `process_kill` the selection `silent`, and cause the failure yourself after `at_s`. The event waits until `count` processes of its role have missed five heartbeats or restarted, records the fault, and treats them as killed. That takes 1 s, or 5 s for workers and host processes; the checker excuses nothing in that interval. The run fails if no process becomes silent. Event logs are not synced, so `--event-dir` must survive the failure.
+
+Hosts on a failed machine get the rest of a host event when their process returns.
+
+All control calls use the cluster's mutual TLS, and none runs a command. The hosts of a process have one link scheduler, unless their class has a rate or a latency.

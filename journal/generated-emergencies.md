@@ -40,3 +40,11 @@ These passed at 05e9d76c with `--set piece_bytes=65536 --set read_back_chunks=60
 | `unreliable-hosts` | 400 files, 1,200 chunks, 5 reads per second, `--rate-scale 3` |
 
 The other fault scenarios with small pieces, among them `process-faults` and `restart-faults`, have not run with large ones. `short/both-codes.json` runs in the integration tests.
+
+## Rules in detail
+
+These are the rules and constants at `a6fb5b91`. [The manual](../docs/scenarios.md) explains the model.
+
+`run --set KEY=VALUE` replaces a key of the file: `--set config.erasure_code=reed_solomon` runs it with the other code. Only pieces of 64 KiB or more get the product-matrix code, and the report's `chunks_by_code` counts both.
+
+`scenarios/soak.json` runs for an hour with full-size pieces, and needs 10 GB of disk. `generate --duration-s 3600` makes a soak, which with pieces of at most 2 KiB needs about 3 cores, 8 GB of memory and 4 GB of disk. Independently, a third of the seeds each draw 16 KiB pieces, limited disks and five metadata replicas. Up to 240 s, every fourth seed is instead an emergency on slow, uneven links, with both codes, heavy uploads, and sources that turn slow or corrupt. It needs up to 10 GB of disk.

@@ -60,3 +60,16 @@ One run used Chromium over HTTPS, 5,000 hosts and 300 files, on an 8-core machin
 Reviewing that run showed three faults. An expanded incident pushed its own figures out of view. One unknown second greyed five minutes of the week's chart. And a link to 3,250 hosts exceeds the 1,024 parameters after which Netty's query decoder silently stops.
 
 A second review, again with 5,000 hosts over HTTPS, found that tables ended at 100 rows, that a provider's drain was logged as 250 host ids, and that "Time to safety 3 s" stood unqualified beside an unavailable chunk. Of 138 variants of a configuration, scenario and host list, one was misread: a path with surrounding spaces became another directory.
+
+## Rules in detail
+
+These are the rules and constants at `a6fb5b91`. [The manual](../docs/operations.md) explains the model.
+
+The cluster group replicates these records; a restore returns them to the reached time, and adds an incident with the window of missing writes.
+
+| Record | Rule | Retention |
+| --- | --- | --- |
+| Incident | Begins when 1% of the hosts, and at least three, fail or become unreachable within 30 s, or two consecutive samples show risk. Ends when its backlog is repaired or the next begins. If it is not safe by then, both share their end and time to safety. Times count from the first unanswered probes. | 200 |
+| Action | Each change, with the caller's user name | 1,000 |
+| Health sample | Every second | 1,000 changes; five-minute peaks for a week |
+| Traffic | By provider, purpose and UTC day. A leader change loses about 10 s. | 62 days |

@@ -28,3 +28,9 @@ The emulated link is the default, because it needs no privileges, adds latency a
 - **Packets have byte offsets, not departure times.** With times, a packet queued during `hosts_slow` would block the link long after the fault.
 - **The real receive buffer is limited to 128 KiB.** Otherwise loopback accepts megabytes that have not crossed the link. An uploader still sees that much more buffering than a real link has.
 - **Moved bytes come from `TCP_INFO`.** A counting handler would slow unlimited hosts, and the clients' counters omit what they discard: in the second row they counted 6.740 GB of 6.845 GB.
+
+## Rules in detail
+
+These are the rules and constants at `a6fb5b91`. [The manual](../docs/scenarios.md) explains the model.
+
+With `disk_seek_ms` and `disk_mb_per_s`, such as 8 and 150 for a hard disk, each host has its own disk without a cache. It serves one request at a time, by priority. A read takes one seek and its bytes (for contributions, the whole piece), and a write two seeks.

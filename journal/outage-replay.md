@@ -38,3 +38,11 @@ Each ran once, on 8 cores of a busy machine, with the product-matrix code, and p
 | `local-400` | ba1fedd5 | 1,160 | 2.7 | 10.2, 11.7, 13.1 | 5.5 | 13.4 | 3,093 | 57% |
 | `local-1000` | c25e0915 | 3,056 | 2.1 | 21.7, 30.2, 32.2 | 20.5 | 54.4 | 10,580 | 92% |
 | `local-1000` | ba1fedd5 | 3,044 | 2.1 | 21.2, 28.7, 30.5 | 20.3 | 54.2 | 7,302 | 93% |
+
+## Rules in detail
+
+These are the rules and constants at `a6fb5b91`. [The manual](../docs/scenarios.md) explains the model.
+
+A cluster's chunks have 28 to 30 pieces, and the loss of 8% of its hosts puts only one in 10,000 at risk. `endangered_chunks` loads a sample of those. The hosts of the first `hosts_offline` event are chosen before loading, and each such chunk gets a health above the threshold, and so many pieces on those hosts that 10 to 19 remain. The event must select at random. The report's `represented_chunks` is the size of a cluster with that many chunks at risk.
+
+Chunks at the threshold in `initial_health` add a background of routine repair. `scenarios/replay/` has the loss of 400 and 1,000 of 5,000 hosts, and local versions of both.

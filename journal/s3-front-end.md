@@ -34,3 +34,21 @@ The first `bench client` run stored large objects at about 70 MiB/s, the worst g
 | 16 MiB, 83 s | Hosts spent 60 s in the kernel and 10 s outside it. Gateway samples: 29% GCM decryption, 24% `VectorKernel.multiplyTwoRows`. Its two piece I/O threads were its busiest application threads. Collection paused it for 4.9 s, up to 832 ms at once; plaintext arrays were 39% of its allocation. |
 
 [S3 throughput](s3-throughput.md) continues from here.
+
+## Rules in detail
+
+These are the rules and constants at `a6fb5b91`. [The manual](../docs/s3-compatibility.md) explains the model.
+
+- A write starts when its shard first hears of it, which is one round trip after its headers arrive. A multipart upload starts with its CompleteMultipartUpload.
+- A write is dropped if its client has disconnected before the commit.
+- An overtaken write starts again if the bucket is versioned, if either write is conditional or a copy onto its own key, or if the shard has written 262,144 keys meanwhile. After 20 attempts it gets 503, and sooner on a half-closed connection.
+- Any write that spans a metadata restore may start again too. An upload gets 503 if it stored chunks before the restore and records them after it.
+- An abandoned write can therefore prevail only if it starts, or starts again, after the next one, and the gateway has not seen the disconnection.
+
+A proxy hides the disconnection if it keeps its connection to the gateway open:
+
+| Proxy | Hides a disconnection | Use instead |
+| --- | --- | --- |
+| nginx 1.22 | With `proxy_request_buffering off` | The defaults `proxy_request_buffering on` and `proxy_ignore_client_abort off` |
+| HAProxy 2.6, `mode http` | Without `option abortonclose` | That option, or `mode tcp` |
+| HAProxy 2.6, `mode http` | Even with that option, if the client has pipelined a large request behind the write | `mode tcp`, or clients that do not pipeline |

@@ -39,3 +39,33 @@ A constant 3 s for detection would not be a bound: detection can be faster, and 
 | Generated, seed 8: links of 7.7, 1.7 and 0.4 Mbit/s | Both | 8.6 | 7.5 |
 
 The limit leaves out uploads, clients, headers and round trips. It counts a `hosts_slow` cap only if that lasts from the outage to the end of the run.
+
+## Rules in detail
+
+These are the rules and constants at `a6fb5b91`. [The manual](../docs/scenarios.md) explains the model.
+
+| `passed` | There are no `violations` and no `errors` |
+| `violations` | Every violation, up to 100,000 of each kind |
+| `guarantees` | `{checked, violations}` for each guarantee |
+| `max_inversion_s` | The longest that a less healthy chunk had been known when another started |
+| `time_to_safety_s` | From each outage until no recoverable chunk has fewer than 20 pieces, or `null` |
+| `outages`, `usage` | [Where the time went](../docs/scenarios.md#where-the-time-went), for each outage and for the whole run |
+| `detection_s`, `drain_s` | The longest time until an outage was detected, and fully repaired |
+| `read_p99_ms`, `upload_p99_ms`, `restores` | Latency from the intended send time; the last splits reads by phase of the outage |
+| `traffic` | `moved_bytes`, and the `wasted_bytes` among them that no completed work needed, protocol overhead included |
+
+### Where the time went
+
+The command prints these keys of each outage as tables, and `report.html` plots them. Times count from the outage.
+
+| Key | Meaning |
+| --- | --- |
+| `limit_s` | 3 s, plus ten pieces for each of the `chunks_at_risk` over the sum of the surviving links |
+| `plan_limit_s` | The least time in which each chunk's own sources can send what its code needs, to about 1%. It adds the measured detection for chunks that needed no repair before. It ignores clients, and only a host that returns or a deletion can beat it. |
+| `safety`, `full_health` | The time, the bytes that hosts sent and received, and the pieces built until then. Full health means that nothing needs repair. |
+| `chunks.phases` | When 50%, 90% and all of the chunks at risk were known, granted, had a first piece stored, and were safe |
+| `chunks.tail_causes`, `chunks.last` | For the last 10%, the step that exceeded its median the most: `later_fault`, `detection`, `queue`, `retry`, `first_piece` or `commit` |
+| `usage.links` | For each link rate, the use of uplinks and downlinks until 90% were safe, and in steps of `step_s` until all were |
+| `usage.roles` | The CPU, disk and network use of each role's median process and of its machine |
+
+Links are sampled every 250 ms from the kernel's TCP counters, so they count payload only, and a downlink can briefly exceed 100% while socket buffers fill.
