@@ -125,3 +125,22 @@ CPU seconds in the 35 s before safety, from async-profiler with kernel time. The
 | Schedulers | 6 | 2.5 | |
 
 Staging is no cause: first stages ended at 11,000 to 12,500 per second, and complete repairs afterwards at 6,800. **The target of 25 s is missed.** At the warm rate the backlog takes 27 s with detection. The other 9 s are the warm-up of 13 JVMs that share 8 cores, and nothing else in the profile exceeds a few percent.
+
+## `critical-backlog` with the changes to dispatch
+
+With [those changes](dispatch-at-full-size.md), one run took **39.8 s** at a machine load of about 30, at a steady 9,000 chunks per second from 15 s on. No older build alternated with it. Two profiled runs, at loads of about 40 and over 300, were not safe after 42 s. The second gave this profile of its first 32 s, in which the processes got only 180 of 256 core-seconds and repaired about 40,000 chunks, so it overstates fixed costs.
+
+| Part | Share of CPU time, % |
+| --- | --- |
+| Compilation, in all roles | 20 |
+| Hosts' piece I/O threads | 15 |
+| The gateway, for the scenario's clients | 14 |
+| Workers' piece I/O threads and timers | 11 |
+| Metadata: calls | 8 |
+| Metadata: probes, audit requests and failure detection | 7 |
+| Metadata: applying | 4 |
+| The scenario's traffic meter | 3 |
+| Workers' state machine, with planning | 2 |
+| Schedulers | 2 |
+
+Socket writes are the largest single function, at 11%. A free control plane would save about a sixth, and the target needs over a third. Nothing was changed, because this machine could not have measured a gain of a few percent. **The target of 25 s is still missed.**
