@@ -27,6 +27,12 @@ Each command carries the leader's term and monotonic clock, and an idle leader p
 
 Lifecycle rules use the third option, at twice the real rate. They promise no exact time, and objects from before the upgrade have no deadline. A forward jump that lasts a day expires objects a day early, not a year. A write under a clock that jumped back ages from the shard's time.
 
+## Measurement
+
+On a local cluster, a client retried the deletion of a version with 20 s of compliance retention every 0.1 s. It succeeded 0.26 s after the date. With each of the three metadata nodes killed in turn during the retention, it succeeded 0.15, 1.39 and 0.70 s after it.
+
+A first run showed a deletion 0.14 s early. The script was wrong: boto3 drops the fraction of a second from the date that it sends.
+
 ## Limits
 
 - Time without a leader does not count, and each failover loses up to two more seconds. A cluster that is stopped for a week keeps its locked versions a week longer. A single PUT extends its explicit retention by up to its own duration.
