@@ -1,6 +1,6 @@
 # Journal
 
-One file per decision, with its options, numbers and mistakes. Older entries describe the code of their time: [link scheduling](link-scheduling.md) replaced the flow control of the entries on hedging, ramp-up, request batching and restore latency.
+One file per decision, with its options, numbers and mistakes. Older entries describe the code of their time, and a superseded one begins with a link to its successor.
 
 Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or why it is open or refuted. [The promise table](promise-checks.md) has the latest check of each promise.
 

@@ -1,5 +1,7 @@
 # A backup target that can be verified
 
+[Stale backup targets](stale-backup-targets.md) adds a check for the loss of every node.
+
 ## Problem
 
 Revocations are stored beside the backups. Each node guessed from file times and listings whether a directory was the backup volume, and repeated fixes still left three ways to revive a key: a node that had never seen the volume, an exact copy below the mount point, and a peer whose volume hung.

@@ -1,5 +1,7 @@
 # Control RPC, trust and the scheduler lease
 
+The single certificate is superseded by [node certificates](../docs/security.md), and the lease's timing by [fast failover](fast-failover.md).
+
 ## Transport
 
 | Option | Assessment |

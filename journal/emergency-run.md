@@ -1,5 +1,7 @@
 # The full emergency on many machines
 
+These runs use Reed–Solomon; [the runs with the product-matrix code](full-size-runs.md) supersede them.
+
 ## Problem
 
 Full scale had been shown only without piece bytes. `scenarios/distributed/emergency.json` loads 380,000 chunks of 6.7 MB on 5,000 hosts, 372,000 of them at 20 pieces. Then 400 hosts vanish. The rehearsals scale its hosts, chunks and workers in proportion, and have a churn of 10% per hour instead of 3%.

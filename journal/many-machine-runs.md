@@ -1,5 +1,7 @@
 # Real pieces on many machines
 
+These runs use Reed–Solomon; [the runs with the product-matrix code](full-size-runs.md) supersede them.
+
 Each figure is from a [distributed scenario](../docs/distributed-scenarios.md) in `scenarios/distributed/`. The merged histories of the 10 and 200 VM runs passed every check. Those runs used development builds of about commit `69d5dc0`, none later than `ef66492`; the run on 1,000 machines used `5a9366d`. All precede [link scheduling](link-scheduling.md).
 
 ```sh

@@ -1,5 +1,7 @@
 # One mechanism for recovery and restore
 
+[Continuous backup](continuous-backup.md) supersedes the restore of a full backup alone.
+
 ## Problem
 
 Recovery from one survivor and restore from a backup both discard a suffix of acknowledged history. Epochs and ids from that suffix still exist on hosts and in running processes, and a replica that holds the suffix may return.

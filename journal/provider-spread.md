@@ -1,5 +1,7 @@
 # Spreading chunks over providers
 
+[Failure domains](failure-domains.md) extend its caps to regions and subnets.
+
 ## Problem
 
 At 0529017, with three of four providers offline, repair and uploads put all 30 pieces on the fourth,

@@ -1,5 +1,7 @@
 # The repair threshold when hosts return
 
+Superseded by [pieces on hosts that return](returned-pieces.md), which changed the default to 27.
+
 ## Problem
 
 A high threshold keeps chunks further from loss, but repairs more often, and rebuilds pieces whose hosts are about to return.

@@ -1,5 +1,7 @@
 # Repairing 300,000 tiny chunks in a minute
 
+Its flow control is superseded by [link scheduling](link-scheduling.md).
+
 ## Problem
 
 `critical-backlog.json` needs about 7 million piece requests, spread over 5,000 connections per worker. The baseline took 103 to 165 s against a target of 60 s, with all 8 cores busy.

@@ -1,5 +1,7 @@
 # Restore latency during an outage
 
+Its flow control is superseded by [link scheduling](link-scheduling.md).
+
 ## Problem
 
 Read p99 during `mass-outage.json` should be at most twice its value without the outage. All 16 processes share 8 cores. Figures are from three 8-core AMD EPYC VMs, one run per row.

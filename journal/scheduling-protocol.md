@@ -1,5 +1,7 @@
 # Scheduling protocol
 
+[Repair leases](repair-leases.md) supersede its handling of started repairs.
+
 ## Problem
 
 One scheduler must start chunks in global health order, with a queue of 1,000, while any message can

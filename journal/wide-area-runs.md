@@ -1,5 +1,7 @@
 # Wide-area runs
 
+These runs use Reed–Solomon; [the runs with the product-matrix code](full-size-runs.md) supersede them.
+
 [Figures of replaced designs](earlier-figures.md#wide-area-links) has the cluster and the final figures. These are all other runs, and the causes of the missed targets. Each figure is one run on shared AMD EPYC VMs. The runs were shortened to end soon after safety.
 
 ## `deep-outage`
