@@ -1,13 +1,17 @@
 # No trusted machine can be revoked
 
-Status: open
+Status: fixed
 
 Recorded as a cost of [the design of the control RPCs](control-rpc.md#one-certificate), by a model.
 
 ## Cause
 
-`Credentials.createCredentials` certifies one key pair, which all trusted machines share, and discards the authority's private key. They also share the master key, so separate certificates alone would not protect stored data from a compromised machine. No fix was attempted.
+`Credentials.createCredentials` certified one key pair, which all trusted machines shared, and discarded the authority's private key. They also shared the master key, so separate certificates alone would not have protected stored data from a compromised machine.
+
+## Fix
+
+[A certificate for each node](node-certificates.md), and [key rotation](key-rotation.md).
 
 ## Test
 
-`NodeCertificateTest.certifiesASeparateKeyForEachMachine` is expected to fail. Without the annotation it found 1 certified key for 2 host names. It checks only this precondition of a revocation, because no revocation API exists.
+`CallAuthorizationTest`, `NodeCommandTest` and `NodeRevocationIT` replace the expected failure in `NodeCertificateTest`, which only counted certified keys.

@@ -16,6 +16,8 @@ gRPC's reconnect backoff grows to two minutes and has no public setting, so a ta
 
 ## One certificate
 
+Superseded by [node certificates](node-certificates.md).
+
 Every trusted role holds the master key, so certificates per role would separate nothing. All roles share one certificate with a fixed name, which lets a worker on any machine join by starting, with hostname verification still on. The cost is that a single machine cannot be revoked.
 
 A process with another master key or erasure code would write unreadable chunks, and a worker with it would report every intact piece as corrupt. Each call therefore carries a description of those settings, and servers reject a mismatch.

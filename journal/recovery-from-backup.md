@@ -6,6 +6,8 @@ After the loss of every control machine, `init` refused a saved `master.key`, an
 
 ## Credentials
 
+Since [node certificates](node-certificates.md), the operator keeps `ca-key.pem`, and no node receives that directory.
+
 | Option | Verdict |
 | --- | --- |
 | Keep the saved node certificate | Used for credentials of earlier releases, whose authority key was never stored. It cannot cover a new public name. |
