@@ -107,6 +107,7 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Several keys and buckets per subscriber](keys-and-buckets.md)
 - [Usage and quotas](quotas.md)
 - [Billing records](billing-records.md)
+- [Node certificates, roles and revocation](node-certificates.md)
 - [Rotating the master key and the hosts' secrets](key-rotation.md)
 
 ## Operation

@@ -1,6 +1,6 @@
 # Control RPC, trust and the scheduler lease
 
-The single certificate is superseded by [node certificates](../docs/security.md), and the lease's timing by [fast failover](fast-failover.md).
+The single certificate is superseded by [node certificates](node-certificates.md), and the lease's timing by [fast failover](fast-failover.md).
 
 ## Transport
 

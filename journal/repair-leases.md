@@ -55,3 +55,15 @@ A worker stages and renews only if the shard's answer says that it leases record
 ## Wrong guess
 
 We expected the lease table alone to shorten every outage. It made a small one slower, because earned reads had hidden [a limit that was too deep](repair-concurrency.md).
+
+## Rules in detail
+
+These are the rules and constants at `5276076d`. [The manual](../docs/scheduling.md) explains the model.
+
+A worker first uploads and commits the pieces that make a chunk safe. While more than two chunks per worker are at risk, the repair stops there, and a later one completes the chunk. If they could fill a quarter of the workers' slots, no safe chunk starts until none is at risk, or 10 s have passed since the last one started. Once one host in 20, and at least 8, have left one by one during an emergency, stopping at safety would only repeat the work, so every repair completes its chunk, unless a backlog of over 100 chunks per host has shrunk meanwhile.
+
+A worker's repair begins, transfers and commits; `RepairState` lists every transition. A failed attempt returns its grant within 2 s, and a retry is a new grant, at the chunk's old priority. During a transfer, the worker commits confirmed pieces every 5 s.
+
+A lease **expires** when its worker is silent for 2 s, or has committed nothing of the chunk for three times as long as fast workers need per repair. That timeout is at least 10 s, and doubles with each expiry. It is 30 s while a less healthy chunk waits, and 2 s, once, for the last tenth of an emergency's running repairs. The next grant, to another worker if possible, starts a new transfer, and the first continues until one of them has committed. That is harmless, because a commit applies only to unchanged locations. A worker most of whose leases expire gets no grants for up to 30 s.
+
+- **Throughput.** It starts with its share of 1.5 s of work for every host, and adds slots as fast as repairs finish. Chunks at risk have their own slots, which also grow at the rate that the hosts report, up to 10 s of work or three repairs per host. They overtake other repairs on [every link](../docs/transfers.md).

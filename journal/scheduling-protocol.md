@@ -56,3 +56,11 @@ after 4.0 and 2.8 s, with at most 1,405 chunks started at once.
 ## The bandwidth limit
 
 A grant was first charged the mean of recent repairs. After a few 7-byte files, `repair limit 1` then repaired 98 chunks of 700 kB in under 21 s, and the resulting debt would have stopped all repair for minutes. Since `b92f3a5` a grant is charged as a full chunk and refunded with its outcome. The cost is that a backlog of small chunks does not reach the limit.
+
+## Rules in detail
+
+These are the rules and constants at `5276076d`. [The manual](../docs/scheduling.md) explains the model.
+
+The leading scheduler holds a [lease](../docs/failover.md#the-scheduler) from the cluster group. If that expires, it discards its queue, and a standby refills its own from the shards. A leader also yields when it appears to be partitioned from shards or workers. Running repairs still commit, and a second grant of their chunks backs off.
+
+A paused process starts nothing stale: the scheduler checks its lease again after it has chosen a grant, and a worker drops a grant that it has not begun 5 s after asking for it.
