@@ -50,4 +50,14 @@ A host of unknown rate now gets the lower quartile of the known ones. The simula
 | Only the quartile | 8.9 | 2.4 | 4.7 |
 | Both | 8.3 | 2.4 | 4.5 |
 
-In the last run, a quarter of the slow hosts' answers missed the first wave's surveys, which end after 400 ms. Each missing answer costs a sub-block from every other source.
+In the last run, a quarter of the slow hosts' answers missed the first wave's surveys, which end after 400 ms. Each missing answer costs a sub-block from every other source. So a chunk at risk now waits up to 800 ms. A third cluster, whose processors lacked AVX-512, ran 87c2b24a with both timeouts:
+
+| Survey timeout, ms | Time to safety, s | 90% safe, s | Detection, s | Pieces downloaded per chunk at 19 |
+| --- | --- | --- | --- | --- |
+| 800 | 8.2 | 7.4 | 2.5 | 4.0 |
+| 400 | 8.8 | 8.3 | 2.5 | 4.1 |
+| 800 | 7.5 | 7.0 | 2.6 | 3.5 |
+
+That is little evidence, since runs with 400 ms ranged from 7.4 to 8.8 s. We chose 800 ms because the slow links were least used at full size, where more queries arrive together. It costs 400 ms to a repair with a source whose failure is not yet detected.
+
+None of this has run on 5,000 hosts.

@@ -76,6 +76,25 @@ About 20 s after the outage, the machines of 7 workers and 28 hosts lost power d
 
 Ninety percent were safe after 8.8 s, of which detection took 3. The last tenth took 5 s more on idle links. Its latest chunks had been granted at 3 s, and waited about 10 s for a first piece or for their lease to expire. They were on [six slow workers](dispatch-at-full-size.md). The slow uplinks were only 43% busy.
 
+## A tenth of the size, after the fixes
+
+The remaining budget of 186 core-hours did not allow 500 machines. Three clusters with 36 host machines and 13 workers used 63. [The replayed outage](first-wave.md) took 7.5 to 8.2 s on them. The emergency ran twice, with both leaders and a worker killed after 25 s instead of 50. Both runs passed their checks, without a failed request.
+
+| | e56670d3 | 87c2b24a, without AVX-512 |
+| --- | --- | --- |
+| Chunks at risk | 30,550 | 30,493 |
+| Time to safety; `plan_limit_s` | 54.4; 48.0 | 55.3; 48.2 |
+| Known: 50%, 90%, last, s | 2.2, 2.2, 2.2 | 2.1, 2.1, 2.1 |
+| Granted | 33.4, 48.6, 52.2 | 32.3, 48.6, 52.7 |
+| Safe | 36.7, 51.4, 54.4 | 36.1, 51.8, 55.3 |
+| Fast, medium and slow uplinks busy, % | 105, 102, 101 | 104, 103, 101 |
+| Workers' and metadata machines' CPU, % | 46, 28 | 56, 36 |
+| Longest gap between commits at the failover, s | 0.06 | 0.05 |
+
+The uplinks are the limit, and the last chunks were last only in the queue. The hosts kept their rates through the failover. The second build has node certificates, chunk keys from the shard and usage meters; its workers used 33% more CPU time, on other processors, and we did not separate the two causes.
+
+Injecting the outage into 357 host processes took 0.8 s of the 2.6 to 3.0 s that the full-size replay reports for detection. A single host that left later was detected after 3.8 s.
+
 ## The profiler stalled the first cluster
 
 Flight Recorder samples threads with `SIGUSR2`, and JRaft answers that signal by writing its state to files. Each metadata node logged over 50,000 warnings, no chunk was granted from 15 to 30 s, and an upload found no leader for 20 s. The launcher now gives the JVM another signal.

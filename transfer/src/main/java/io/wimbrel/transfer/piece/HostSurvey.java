@@ -208,10 +208,12 @@ final class HostSurvey {
    */
   private long computeWaitNanos(Prediction lastNeeded) {
     long waitNanos = lastNeeded.nanos() / WAIT_DIVISOR;
-    if (direction == Direction.READ) {
-      return isRepairRead() ? Math.max(waitNanos, 2 * DISTANT_ANSWER_NANOS) : waitNanos;
+    boolean urgent = trafficClass == TrafficClass.URGENT_REPAIR;
+    if (isRepairRead()) {
+      // The first queries of an outage arrive together, which delays their answers.
+      return Math.max(waitNanos, (urgent ? 4 : 2) * DISTANT_ANSWER_NANOS);
     }
-    return trafficClass == TrafficClass.URGENT_REPAIR
+    return urgent || direction == Direction.READ
         ? waitNanos
         : Longs.max(waitNanos, lastNeeded.idleNanos(), DISTANT_ANSWER_NANOS);
   }

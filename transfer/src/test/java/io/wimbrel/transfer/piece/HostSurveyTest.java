@@ -24,7 +24,7 @@ class HostSurveyTest {
     "WRITE, CLIENT, 180",
     "READ, CLIENT, 10",
     "READ, REPAIR, 380",
-    "READ, URGENT_REPAIR, 380"
+    "READ, URGENT_REPAIR, 780"
   })
   void onlyRepairReadsAndOtherWritesAwaitDistantHosts(
       Direction direction, TrafficClass trafficClass, long expectedRemainingMs) {
