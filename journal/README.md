@@ -2,7 +2,7 @@
 
 One file per decision, with its options, numbers and mistakes. Older entries describe the code of their time, and a superseded one begins with a link to its successor.
 
-Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or why it is open or refuted. [The promise table](promise-checks.md) has the latest check of each promise.
+[Bugs](bugs/README.md) lists every bug by status. [The promise table](promise-checks.md) has the latest check of each promise.
 
 ## Health and scheduling
 
@@ -99,6 +99,7 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Sharing a gateway's memory](gateway-memory.md)
 - [Admitting downloads that can finish](download-admission.md)
 - [One admission rule for a gateway](admission.md)
+- [Windows that grow with a stream's rate](stream-windows.md)
 - [Storing object versions](object-versions.md)
 - [The time that ends a retention](retention-clock.md)
 
@@ -139,6 +140,7 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Independent check of continuous backup, recoding and the upgrade](check-backups-and-recoding.md)
 - [Audit of versions, locks, key rights and bills](version-audit.md)
 - [The bucket and checksum tests of ceph/s3-tests](s3-tests-buckets.md)
+- [The version, lock, lifecycle and condition tests of ceph/s3-tests](s3-tests-versions.md)
 
 ## Measurements
 

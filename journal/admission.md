@@ -48,8 +48,8 @@ Not limited: floods of reads and deletions, and a flood through a gateway that s
 | --- | --- | --- |
 | Idle connections | Close the one that has been idle longest | Refusing new ones, with which peers without a key could exclude clients |
 | Streaming copies | A subscriber's downloads and its other requests are separate owners, and the last eighth of the slots is not for downloads | Two pools, which halve a gateway that only restores |
-| Waiting downloads | A new download preempts one that has waited 10 s for a chunk, newest first, and never the older half | Preempting any, which under overload discards the transfers that are about to finish; [memory reserved for trials](bug-downloads-wait-under-overload.md#rejected-options) |
+| Waiting downloads | A new download preempts one that has waited 10 s for a chunk, newest first, and never the older half | Preempting any, which under overload discards the transfers that are about to finish; [memory reserved for trials](bugs/bug-downloads-wait-under-overload.md#rejected-options) |
 
 Preemption is tested with in-memory hosts only. It adds no bandwidth: while demand exceeds the links, some downloads still wait.
 
-Slots were not made a `MemoryBudget`. Its share is proportional to what is free, which [few subscribers exhaust](bug-few-subscribers-exhaust-gateway.md), and it scans all waiters for each grant.
+Slots were not made a `MemoryBudget`. Its share is proportional to what is free, which [few subscribers exhaust](bugs/bug-few-subscribers-exhaust-gateway.md), and it scans all waiters for each grant.

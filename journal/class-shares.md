@@ -2,7 +2,7 @@
 
 ## Problem
 
-Four rules raised a repair's share of a link, and could together lift a safe chunk from weight 3 to 1,536, against the clients' 96. All were added against [stalls on slow links](bug-slow-link-stalls.md). Two depended on completed or long flows, which the small reads of the regenerating code would have defeated. Routine repair also took 9% of a link from chunks at risk.
+Four rules raised a repair's share of a link, and could together lift a safe chunk from weight 3 to 1,536, against the clients' 96. All were added against [stalls on slow links](bugs/bug-slow-link-stalls.md). Two depended on completed or long flows, which the small reads of the regenerating code would have defeated. Routine repair also took 9% of a link from chunks at risk.
 
 ## Removing them
 

@@ -33,7 +33,7 @@ Only the last was built. A response is then verified by itself, as a stored rang
 
 A forger's stored piece may be intact, so it remains a source of last resort. Our first version counted the header of a pending response as requested. That last read then omitted the header, and failed when the response was rejected.
 
-A host that forges only contributions passes its audits, which read stored bytes. It loses each piece about which it lies. [Audits now read contributions too](bug-forger-passes-audits.md).
+A host that forges only contributions passes its audits, which read stored bytes. It loses each piece about which it lies. [Audits now read contributions too](bugs/bug-forger-passes-audits.md).
 
 ## One download path
 

@@ -22,7 +22,7 @@ The options were compared by calculation; only the chosen design was built.
 
 **Load.** Subnets appear without anybody asking for them. With 12 hosts in a second subnet beside 5,000, a cap of 20 would send a third of all pieces to those 12, and uploads would stop when they are full. A region or subnet therefore gets no cap that gives the other hosts more than three times their even share. The alert still names the domain. Providers keep their stricter rule.
 
-**18 or 20,** superseded by [a margin for large domains](bug-large-domain-without-margin.md). With 20 pieces in one domain, the loss of one other piece makes the chunk depend on it, and repair starts only at 27. So 18 is better, but with 254 and 103 machines in two subnets it gives the smaller one's hosts 1.38 times the mean, against about 1.2 with 20. The cap is 18 only where it costs no imbalance. Neither cap constrains the pieces that bring a chunk to 20.
+**18 or 20,** superseded by [a margin for large domains](bugs/bug-large-domain-without-margin.md). With 20 pieces in one domain, the loss of one other piece makes the chunk depend on it, and repair starts only at 27. So 18 is better, but with 254 and 103 machines in two subnets it gives the smaller one's hosts 1.38 times the mean, against about 1.2 with 20. The cap is 18 only where it costs no imbalance. Neither cap constrains the pieces that bring a chunk to 20.
 
 **Conflicts.** Caps that are each attainable may not be so together. In the review's cluster, a subnet cap of 10 needs 7 pieces at each other provider. The lowest cap rises until a first-fit placement succeeds, and each is then lowered again as far as it can be.
 

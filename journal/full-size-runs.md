@@ -66,7 +66,7 @@ From 33 to 51 s it ran as on 70 machines: 5,700 chunks/s at health 18 on full li
 
 - **0 to 18 s.** The hypervisor withheld 1.9 of the 4 cores of the metadata leader's machine, on average over the run, and 0.6 to 0.8 of the other metadata machines'. Three quarters of the outage were detected after 6 s. The scheduler then could not renew its lease, and two shards lagged, so 4,900 chunks were granted from 6 to 12 s. Leadership [now leaves a slow node](slow-metadata-node.md).
 - **54 to 78 s, after the leaders were killed.** Grants fell to 1,000 to 1,600 per second from 63 to 75 s. From 66 s they went to only 22 to 25 of 126 workers, while the median worker was idle. [Expired leases had idled them](dispatch-at-full-size.md). On 20 and 70 machines the emergency had nearly ended by then.
-- **After each such gap.** Hosts reported as little as a quarter of their rates: the median fast link 93 Mbit/s instead of 350. Plans then took whole pieces, so a chunk cost 7.2 pieces instead of 5.6. A simulation reproduced that with [jitter on a lightly used link](bug-jitter-collapses-link-rate.md), which was fixed after these runs.
+- **After each such gap.** Hosts reported as little as a quarter of their rates: the median fast link 93 Mbit/s instead of 350. Plans then took whole pieces, so a chunk cost 7.2 pieces instead of 5.6. A simulation reproduced that with [jitter on a lightly used link](bugs/bug-jitter-collapses-link-rate.md), which was fixed after these runs.
 
 ### `outage-1000`: a failover, and chunks left at exactly 20
 

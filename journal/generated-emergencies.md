@@ -26,7 +26,7 @@ Each ran for 75 s, on 8 cores of a busy machine. None violated a rule. The times
 
 - At c25e0915, a few slow repairs filled the cold workers' concurrency limits. In seed 4 they received two grants in 12 s, with 223 chunks at risk.
 - At e56d3311 the loss is in the tail. In seeds 24 to 32, half of the chunks were safe after 6 to 8 s, and the fast uplinks were then mostly idle. Between 34 and 65% of the last tenth were late because of a second grant.
-- In seed 36 at e56d3311, one transfer stored no piece for 58 s. Its lease expired, and the same worker got the chunk again. That is 2 s short of a `no_stall` violation. It did not recur in the second run, and was [fixed later](bug-regrant-resumes-stuck-transfer.md).
+- In seed 36 at e56d3311, one transfer stored no piece for 58 s. Its lease expired, and the same worker got the chunk again. That is 2 s short of a `no_stall` violation. It did not recur in the second run, and was [fixed later](bugs/bug-regrant-resumes-stuck-transfer.md).
 
 ## Existing fault scenarios
 

@@ -21,7 +21,7 @@ The recorder reads the last entry of each series, applies one observation, and w
 The first rule was: open when a chunk is at risk, close when none is. Working through production's figures broke it in four ways, each now a case in `IncidentRulesTest`.
 
 - Under churn, an upload with 20 pieces often loses one for a moment, which would evict real incidents. Risk alone needs two consecutive samples.
-- One permanently lost chunk would keep an incident open for ever and hide every later outage. A new outage now begins its own incident; [both share their time to safety](bug-overlapping-incidents.md).
+- One permanently lost chunk would keep an incident open for ever and hide every later outage. A new outage now begins its own incident; [both share their time to safety](bugs/bug-overlapping-incidents.md).
 - The backlog never reaches 0 under churn. An incident ends at its earlier backlog, or 1% of its peak.
 - An outage is committed in several batches, and a sample between two can look safe. Hosts carry the time of their first unanswered probe, so later batches join and reopen the same incident.
 

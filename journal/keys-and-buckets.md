@@ -33,11 +33,11 @@ restic 0.18.1 with a plain append key:
 | `backup --no-lock` | It still writes and leaves a lock. |
 | **`--mutable-prefix restic/locks/`** | Backup and restore work and leave no lock, and `forget` removes nothing. `scripts/test-clients restic` tests it. |
 
-The first version had [two faults](bug-append-key-and-virtual-host.md), which a review found.
+The first version had [two faults](bugs/bug-append-key-and-virtual-host.md), which a review found.
 
 ## Restore
 
-A full backup copies the shards and then the cluster group. If a subscriber is deleted between them, the backup [copies its shard again](bug-backup-orphans-files.md), and gives up after a few passes. With that rule for buckets, any subscriber could make every backup fail. Instead, a record keeps its last 100 deleted buckets. A restore revives those that were deleted after the version up to which its shards are complete. If more were deleted during one backup, the files of the older ones stay stored without a name.
+A full backup copies the shards and then the cluster group. If a subscriber is deleted between them, the backup [copies its shard again](bugs/bug-backup-orphans-files.md), and gives up after a few passes. With that rule for buckets, any subscriber could make every backup fail. Instead, a record keeps its last 100 deleted buckets. A restore revives those that were deleted after the version up to which its shards are complete. If more were deleted during one backup, the files of the older ones stay stored without a name.
 
 A restore takes keys, state and quota from the newest record in the target, and keeps the buckets of both records. If two have one name, the one that existed at the time of the shards keeps it. Dropping the other would lose files when only the cluster group is recovered.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-All trusted machines [shared one certificate](bug-shared-node-certificate.md). The role header authorized nothing, so a worker could read every subscriber's secret or send Raft messages, and no machine could be evicted. [Key rotation](key-rotation.md) is the other half of an eviction.
+All trusted machines [shared one certificate](bugs/bug-shared-node-certificate.md). The role header authorized nothing, so a worker could read every subscriber's secret or send Raft messages, and no machine could be evicted. [Key rotation](key-rotation.md) is the other half of an eviction.
 
 ## Distributing revocations
 

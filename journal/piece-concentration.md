@@ -32,6 +32,6 @@ The ranking was not the cause. A write asks its candidates for their load, waits
 
 ## Decision
 
-The repair of a safe chunk now waits for answers as long as one transfer takes on an idle link. No client waits for it, and repairs rewrite most pieces within weeks. Its p99 went from 3.0 to 3.4 s. Uploads and repairs of chunks at risk keep the short wait, because a medium host takes about three times as long for a piece. New uploads therefore stayed concentrated until their first repairs; [that was corrected later](bug-uploads-use-few-hosts.md).
+The repair of a safe chunk now waits for answers as long as one transfer takes on an idle link. No client waits for it, and repairs rewrite most pieces within weeks. Its p99 went from 3.0 to 3.4 s. Uploads and repairs of chunks at risk keep the short wait, because a medium host takes about three times as long for a piece. New uploads therefore stayed concentrated until their first repairs; [that was corrected later](bugs/bug-uploads-use-few-hosts.md).
 
 Medium hosts still get 0.6 of a fast host's pieces. Fast hosts reported up to 77 Mbit/s after short transfers, which puts the medium ones at the edge of the accepted slowdown. A shorter run on 300 hosts, with three writes per host, gave only 1.3 against 4.9 (before: 0.4 against 5.2).

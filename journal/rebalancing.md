@@ -2,7 +2,7 @@
 
 ## Problem
 
-Nothing moved when hosts filled unevenly. With ten full providers and a new one, uploads either [depend on the new one](bug-full-providers-waive-spread.md) or are refused for ever. In a review, 15 large hosts joined 40 full ones, and uploads were refused with 60% of the capacity free. And [a provider with no free byte](bug-full-provider-stops-moves.md) kept whole chunks.
+Nothing moved when hosts filled unevenly. With ten full providers and a new one, uploads either [depend on the new one](bugs/bug-full-providers-waive-spread.md) or are refused for ever. In a review, 15 large hosts joined 40 full ones, and uploads were refused with 60% of the capacity free. And [a provider with no free byte](bugs/bug-full-provider-stops-moves.md) kept whole chunks.
 
 ## Design
 

@@ -66,7 +66,7 @@ The number of departures in 240 s is 167 on average, with a standard deviation o
 | Departures | 202 | 202 | 181 | 173 | 184 | 183 | 171 |
 | The model's first row: chunks lost, or worst health | **219 lost** | **866 lost** | 12 | 10 | 12 | 12 | 12 |
 | Wimbrel | **3 lost** | **572 lost** | 14 | 12 | 11 | 14 | 12 |
-| A cap of 6 instead of 8 per [age group](bug-pieces-accumulate-on-old-hosts.md) | | | 14 | 12 | 13 | 13 | 12 |
+| A cap of 6 instead of 8 per [age group](bugs/bug-pieces-accumulate-on-old-hosts.md) | | | 14 | 12 | 13 | 13 | 12 |
 | That cap, and no chunk stops at safety | 2 lost | 135 lost | 14 | 11 | 12 | 14 | 13 |
 | That cap, and safe chunks are never held back | | | 14 | 12 | 13 | 14 | 12 |
 | No stop at safety, and a limit of about three times as many started repairs | 839 lost | 475 lost | | | | | |
