@@ -25,3 +25,37 @@ Scenarios never enable versioning or lifecycle rules, so the history checker is 
 | Gateways agree about a subscriber's buckets | `recreate_bucket` |
 | Usage counts versions and parts exactly, and racing writes do not exceed a quota | `enforce_quota`; a recount after the phases and after a restore |
 | Nothing is billed twice | `bill_once`; a comparison with the sent requests after the phases and after a restore |
+
+## Runs
+
+All ran on a shared machine of 32 cores, with 90 hosts and a load average of up to 515. A *version event* is one entry of the second record.
+
+| Run | Build | Seed | Phases; checks | Operations; version events | Result |
+| --- | --- | --- | --- | --- | --- |
+| 1 | f8e26758 | 1 | None; the seven of `account_checks.py` | 5,439; 393 | **Failed:** faults 1 to 3, and two keys without a linearization |
+| 2 | f8e26758 | 1 | `damage_hosts`, `recode_chunks`, `pause_roles`, `kill_all_processes`, `replace_metadata_disks`; `restore_backup` with versions | 46,044; 33,322 | **Failed:** six keys without a linearization. No version rule failed. |
+| 3 | db0fae2d | 2 | `pause_roles`, `kill_all_processes`; `report_loss`, `repair_old_version`, `restore_versions` and the three failed checks | 12,859; 11,692 | **Failed:** fault 2 only |
+| 4 | 6761645b | 3 | The upgrade from c54e3a56; `recreate_bucket` | 125,163; 525 | Passed. Afterwards the usage equalled the listing: 4,101 files and 1,385,023,142 bytes. |
+| 5 | 6761645b | | A separate script: a gateway crash, and clock jumps | | Retention held; three open faults |
+
+The keys without a linearization are attributed to fault 1, because none remained after its fix; they were not traced one by one.
+
+In run 5, libfaketime moved the wall clock of all metadata processes by -2 hours, +3 days and +20 hours, and each was killed and restarted while it was 3 days ahead. At every step, deleting, clearing or weakening an explicit or default compliance retention was refused.
+
+## Faults
+
+1. **An append key displaced a full key's PUT,** which had started earlier, and which then succeeded without effect. Fixed in 6372c572.
+2. **A gateway answered 404 from a deleted bucket** whose successor had the object, after a pause of under a second. Fixed in 00794754.
+3. **A refused `subscriber delete` removed the empty buckets,** with their lock configuration, if only delete markers were current in another bucket. Fixed in db0fae2d.
+
+Open:
+
+- **A forward clock jump of up to a day is billed.** 25 s at +20 hours added 42 million byte-hours for 2 MiB. Billing then pauses until real time catches up, so the excess remains only for data that is deleted meanwhile. `BillingTableTest` has the expected failure.
+- **The PUT of a crashed gateway keeps its quota for a day.** 220 MB of a 250 MB PUT counted toward a quota of 300 MB, no listing showed them, and the retry got `QuotaExceeded`. `OwnerTableTest` has the expected failure.
+- **A forward clock jump expires objects early,** after as little as half of their lifetime: objects with 120 s were gone after 75 and 80 s. This is [the chosen design](retention-clock.md).
+
+## Not checked
+
+- Partitions between trusted processes: the audit only pauses them.
+- Versions while hosts are low on space, beyond hosts that refuse pieces, and in a restore with `--until`.
+- Conditional deletes under faults, subscriber states, hosts' bills, the access log, and the fairness of admission.

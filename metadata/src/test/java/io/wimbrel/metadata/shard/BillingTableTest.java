@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BillingTableTest {
   private static final int DAY = 20_000;
@@ -74,6 +75,19 @@ class BillingTableTest {
     assertThat(listRows(USAGE_KIND_SUBSCRIBER))
         .extracting(DailyUsage::getByteHours)
         .containsExactly(2 * CHUNK_BYTES);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A forward clock jump of up to a day is billed in advance, and is not refunded.",
+      withExceptions = AssertionError.class)
+  void billsNoTimeAfterDeletionThatFollowsCorrectedClockJump() {
+    shard.putChunk("a", 1, 2, 3, 4);
+    IntStream.of(1, 21, 2).forEach(this::accrueAtHour);
+    shard.deleteFile("a");
+
+    assertThat(listRows(USAGE_KIND_SUBSCRIBER).stream().mapToDouble(DailyUsage::getByteHours).sum())
+        .isLessThanOrEqualTo(2 * CHUNK_BYTES);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wimbrel.protocol.config.FeatureLevels;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OwnerTableTest {
   private static final int SECOND_BUCKET_ID = 7;
@@ -68,6 +70,24 @@ class OwnerTableTest {
                   .addKeys("exact")
                   .build()));
       assertChunkCount(shard, 2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The upload of a PUT whose gateway crashed counts toward the quota for a day.",
+      withExceptions = AssertionError.class)
+  void acceptsRetryOfPutWhoseGatewayCrashed() {
+    try (var shard = TestShard.createLeader(directory)) {
+      shard.beginUpload("key", "upload", false);
+      shard.appendChunks(TestShard.createAppend("key", "upload", 1, 1, createChunks(shard, 2)));
+      var retry =
+          TestShard.createPutRequest(TestShard.createFile("key", createChunks(shard, 3)))
+              .toBuilder();
+      retry.getHeaderBuilder().setOwnerQuotaBytes(QUOTA_BYTES);
+
+      assertThatCode(() -> Rpcs.await(shard.replica.putFiles(retry.build())))
+          .doesNotThrowAnyException();
     }
   }
 
