@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 /**
  * Selects moves for the chunks that depend on one failure domain and yet are not misplaced, because
  * too few hosts outside it accept pieces to guarantee a target. Only a chunk's record tells whether
- * one of those hosts is free. Immutable. See journal/bug-repair-creates-dependence.md.
+ * one of those hosts is free. Immutable. See journal/bugs/bug-repair-creates-dependence.md.
  */
 final class DependenceMoves {
   private final ClusterConfig config;
