@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The request limits that a gateway derives from its heap. */
 class GatewayHeapTest {
-  /** Measured for a stalled TLS download; see journal/bug-stalled-requests-exhaust-heap.md. */
+  /** Of a stalled TLS download, measured in journal/bugs/bug-stalled-requests-exhaust-heap.md. */
   private static final long REQUEST_HEAP_BYTES = 106 << 10;
 
   private static final int IDLE_CONNECTION_COUNT = 200;
