@@ -37,6 +37,7 @@ All ran on a shared machine of 32 cores, with 90 hosts and a load average of up 
 | 3 | db0fae2d | 2 | `pause_roles`, `kill_all_processes`; `report_loss`, `repair_old_version`, `restore_versions` and the three failed checks | 12,859; 11,692 | **Failed:** fault 2 only |
 | 4 | 6761645b | 3 | The upgrade from c54e3a56; `recreate_bucket` | 125,163; 525 | Passed. Afterwards the usage equalled the listing: 4,101 files and 1,385,023,142 bytes. |
 | 5 | 6761645b | | A separate script: a gateway crash, and clock jumps | | Retention held; three open faults |
+| 6 | bc90e44f | 4 | `leave_ten_pieces`, `move_metadata`; `confine_append_key`, `enforce_quota` | 20,018; 10,006 | Passed |
 
 The keys without a linearization are attributed to fault 1, because none remained after its fix; they were not traced one by one.
 
@@ -57,5 +58,6 @@ Open:
 ## Not checked
 
 - Partitions between trusted processes: the audit only pauses them.
+- Versions in the phases `drain_hosts`, `lose_metadata_nodes` and `restart_in_turn`, and all phases and checks in one run.
 - Versions while hosts are low on space, beyond hosts that refuse pieces, and in a restore with `--until`.
 - Conditional deletes under faults, subscriber states, hosts' bills, the access log, and the fairness of admission.
