@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
 final class FsckCommand extends ClientCommand implements Callable<Integer> {
   @Override
   public Integer call() {
-    output.printProgress("Recounting " + cluster.readConfig().shardCount() + " shards...");
+    output.printProgress("Recounting all shards...");
     FsckQuery.Result result = cluster.runQuery(FsckQuery::checkCluster);
     output.printResult(
         result,

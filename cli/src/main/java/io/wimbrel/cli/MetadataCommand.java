@@ -33,9 +33,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "metadata",
-    subcommands = {MetadataBackupCommand.class, MetadataRestoreCommand.class},
+    subcommands = {
+      AddShardsCommand.class,
+      MetadataBackupCommand.class,
+      MetadataRestoreCommand.class
+    },
     description =
-        "Add or retire metadata nodes; inspect, back up, restore or recover their groups.")
+        "Add shards; add or retire metadata nodes; inspect, back up, restore or recover their groups.")
 final class MetadataCommand {
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
 
@@ -207,7 +211,7 @@ final class MetadataCommand {
         KeyBackup.requireReadableRecords(context);
       }
       List<GroupRecovery.Result> results =
-          IntStream.rangeClosed(0, context.config().shardCount())
+          IntStream.range(0, context.metadata().countGroups(context.metadata().getPlacement()))
               .mapToObj(groupIndex -> recovery.recoverGroup(groupIndex, dryRun))
               .toList();
       output.printResult(

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.rpc.PlacementCache;
 import io.wimbrel.testkit.cluster.BucketClient;
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.LocalCluster;
@@ -15,9 +16,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -46,7 +49,7 @@ class ContinuousBackupIT {
 
   @Test
   void directoryLosesAtMostTheLagAfterTheShipperHasFailed() {
-    startLoad(new ClusterOptions());
+    startLoad(new ClusterOptions().withHostCount(30));
     awaitWrites(Duration.ofSeconds(5));
     // The first node is the preferred leader of the cluster group.
     cluster.getProcesses().killNodes(listMetadataNodes().subList(0, 1));
@@ -63,6 +66,7 @@ class ContinuousBackupIT {
     server.writeKeyFile(directory.resolve("credentials"));
     startLoad(
         new ClusterOptions()
+            .withHostCount(30)
             .withConfig("credentials_directory", directory.resolve("credentials").toString())
             .withConfig("backup_directory", "s3://" + S3Server.BUCKET + "/cluster a")
             .withConfig("backup_s3_endpoint", server.getEndpoint()));
@@ -81,7 +85,7 @@ class ContinuousBackupIT {
 
   @Test
   void earlierMomentHasDeletedFilesAndNoLaterWrite() {
-    startLoad(new ClusterOptions());
+    startLoad(new ClusterOptions().withHostCount(30));
     awaitWrites(Duration.ofSeconds(5));
     List<Write> deleted = writes.stream().limit(20).toList();
     Instant until = Instant.now();
@@ -103,6 +107,59 @@ class ContinuousBackupIT {
     assertThat(writes).noneMatch(write -> write.sentAt().isAfter(until) && write.isPresent());
   }
 
+  @Test
+  void shardsAddedWhileProcessesFailAreRepairedAndRestored() {
+    startLoad(new ClusterOptions().withHostCount(32).withConfig("shard_count", 1));
+    awaitWrites(Duration.ZERO);
+    // The scheduler and the worker keep running, and must learn the new count by themselves.
+    List<NodeSpec> killedNodes =
+        List.of(
+            listMetadataNodes().getFirst(),
+            cluster.getProcesses().listNodes(Role.GATEWAY).getFirst());
+    PlacementCache placements = cluster.getClient().getContext().metadata().getPlacementCache();
+
+    var command =
+        CompletableFuture.supplyAsync(
+            () -> runCommand("metadata", "add-shards", "--count", 2, "--json"));
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(10))
+        .until(() -> command.isDone() || placements.getPlacement().addition() != null);
+    cluster.getProcesses().killNodes(killedNodes);
+    cluster.getProcesses().startNodes(killedNodes);
+    assertThat(command.join().parseJson().get("shard_count").asInt()).isEqualTo(3);
+
+    List<BucketClient> buckets = List.of(startWriter("late-1"), startWriter("late-2"));
+    assertThat(buckets)
+        .map(bucket -> bucket.subscriber().getShardId())
+        .containsExactlyInAnyOrder(1, 2);
+    for (BucketClient bucket : buckets) {
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> writes.stream().anyMatch(write -> write.bucket() == bucket));
+    }
+    assertChunkIsRepaired(buckets.getFirst());
+    awaitWrites(Duration.ofSeconds(cluster.getClient().getConfig().backupLagS()));
+    assertRestoreLosesAtMostTheLag();
+    assertThat(cluster.getClient().listShardStatuses()).hasSize(3);
+  }
+
+  private void assertChunkIsRepaired(BucketClient bucket) {
+    String key =
+        writes.stream().filter(write -> write.bucket() == bucket).findFirst().orElseThrow().key();
+    Supplier<List<Integer>> hostIds =
+        () ->
+            cluster
+                .getClient()
+                .getPathHealth(bucket.subscriber(), key)
+                .getChunks(0)
+                .getRecord()
+                .getHostIdsList();
+    int hostId = hostIds.get().stream().filter(id -> id != 0).findFirst().orElseThrow();
+    runCommand("host", "drain", hostId).assertSuccess();
+    await().atMost(TIMEOUT).until(() -> !hostIds.get().contains(hostId));
+  }
+
   private void startLoad(ClusterOptions options) {
     cluster =
         resources.addResource(
@@ -110,16 +167,19 @@ class ContinuousBackupIT {
                 directory.resolve("cluster"),
                 options
                     .withShortLifetime()
-                    .withHostCount(30)
                     .withProcessCount(Role.SCHEDULER, 1)
                     .withProcessCount(Role.WORKER, 1)));
     resources.<AutoCloseable>addResource(writers::shutdownNow);
     cluster.getClient().createSubscriber("idle");
     for (int index = 0; index < 2 * cluster.getClient().getConfig().shardCount(); index++) {
-      BucketClient bucket =
-          cluster.getBucket(cluster.getClient().createSubscriber("writer-" + index));
-      writers.execute(() -> writeFiles(bucket));
+      startWriter("writer-" + index);
     }
+  }
+
+  private BucketClient startWriter(String subscriberName) {
+    BucketClient bucket = cluster.getBucket(cluster.getClient().createSubscriber(subscriberName));
+    writers.execute(() -> writeFiles(bucket));
+    return bucket;
   }
 
   private void writeFiles(BucketClient bucket) {

@@ -86,7 +86,7 @@ final class LocalGroups implements AutoCloseable {
   /** Opens the groups concurrently, because each waits for its own disk reads and syncs. */
   synchronized void openGroups(IntPredicate selected) {
     try (var executor = Executors.newFixedThreadPool(MAX_OPENING_THREADS)) {
-      IntStream.range(0, MetadataGroups.countGroups(context.config().shardCount()))
+      IntStream.range(0, raft.countGroups())
           .filter(groupIndex -> !openGroups.containsKey(groupIndex) && selected.test(groupIndex))
           .mapToObj(groupIndex -> CompletableFuture.runAsync(() -> openGroup(groupIndex), executor))
           .toList()

@@ -4,7 +4,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
-import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.v1.DiskUsage;
 import io.wimbrel.protocol.v1.RaftStatus;
@@ -66,7 +65,7 @@ public record ClusterSurvey(Map<Endpoint, DiskUsage> diskUsages, List<Group> gro
         Maps.transformValues(answers.statuses(), RaftStatus::getDiskUsage);
     return new ClusterSurvey(
         diskUsages,
-        IntStream.range(0, MetadataGroups.countGroups(context.config().shardCount()))
+        IntStream.range(0, context.metadata().countGroups(placement))
             .mapToObj(groupIndex ->
                 describeGroup(
                     answers.selectGroup(groupIndex),

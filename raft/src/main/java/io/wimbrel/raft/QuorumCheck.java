@@ -19,7 +19,7 @@ public final class QuorumCheck {
             context.transport(),
             context.metadata().getPlacement().nodes(),
             RaftStatusRequest.getDefaultInstance());
-    return IntStream.range(0, MetadataGroups.countGroups(context.config().shardCount()))
+    return IntStream.range(0, MetadataGroups.countGroups(context.metadata().getShardCount()))
         .filter(groupIndex -> !hasQuorum(statuses.selectGroup(groupIndex).replicas().values()))
         .mapToObj(MetadataGroups::getGroupName)
         .toList();

@@ -3,6 +3,7 @@ package io.wimbrel.raft;
 import io.grpc.BindableService;
 import io.grpc.Status;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
@@ -38,6 +39,7 @@ public final class RaftRuntime implements AutoCloseable {
   private final AlertRegistry alerts;
   private final Supplier<Duration> timerDelay;
   private final RaftSettings settings;
+  private final int storedGroupCount;
   private final Map<Integer, RaftReplica<?>> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, ReplicaSupervisor<?>> supervisors = new ConcurrentHashMap<>();
 
@@ -61,9 +63,28 @@ public final class RaftRuntime implements AutoCloseable {
     this.context = context;
     this.alerts = alerts;
     this.settings = settings;
-    for (int groupIndex = 0; groupIndex <= context.config().shardCount(); groupIndex++) {
-      deleteRetiredReplica(ReplicaPaths.resolvePaths(context.dataDirectory(), groupIndex));
+    int groupCount = 0;
+    for (int groupIndex = 0; groupIndex <= ClusterConfig.MAX_SHARD_COUNT; groupIndex++) {
+      var paths = ReplicaPaths.resolvePaths(context.dataDirectory(), groupIndex);
+      deleteRetiredReplica(paths);
+      if (DurableFiles.exists(paths.root())) {
+        groupCount = groupIndex + 1;
+      }
     }
+    storedGroupCount = groupCount;
+  }
+
+  /** Returns the number of groups that this node knows of, from the cluster or from its disk. */
+  public int countGroups() {
+    return Math.max(storedGroupCount, context.metadata().countGroups(getPlacement()));
+  }
+
+  /**
+   * Returns the start index for added groups. It exceeds the log of any group that had the same
+   * group index before a restore, whose pieces may still be on the hosts.
+   */
+  public static long chooseStartIndex(long clusterLogIndex) {
+    return GroupRebuilder.choosePosition(0, clusterLogIndex, System.currentTimeMillis()).getIndex();
   }
 
   private void deleteRetiredReplica(ReplicaPaths paths) {

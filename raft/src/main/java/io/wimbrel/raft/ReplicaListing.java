@@ -3,7 +3,6 @@ package io.wimbrel.raft;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.context.NodeContext;
-import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.v1.RaftStatus;
 import io.wimbrel.protocol.v1.RaftStatusRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
@@ -69,7 +68,7 @@ public record ReplicaListing(
                 .toList());
     statuses.forEach((node, status) -> {
       Map<Integer, ReplicaStatus> statusByGroup = new HashMap<>();
-      IntStream.range(0, MetadataGroups.countGroups(context.config().shardCount()))
+      IntStream.range(0, context.metadata().countGroups(placement))
           .filter(index -> placement.getGroupNodes(index).contains(node))
           .forEach(index ->
               statusByGroup.put(

@@ -6,6 +6,7 @@ import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.AlertRegistry;
+import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.v1.ReplicaRecord;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -210,14 +212,24 @@ final class ReplicaSupervisor<R> {
   private boolean initializeReplica() throws IOException {
     boolean seeded = DurableFiles.exists(group.getPaths().seed());
     String replicaId = file.getRecord().getReplicaId();
+    ReplicaPlacement placement = context.metadata().getPlacement();
+    List<Endpoint> placedNodes = placement.getGroupNodes(group.index());
+    long startIndex = placement.getStartIndex(group.index());
+    boolean pending = placement.hasPendingGroups() && startIndex > 0;
     List<Endpoint> nodes = listKnownNodes();
+    // A pending group has no data, and stays on its placed nodes until it has a leader.
+    List<Endpoint> requiredNodes = pending ? placedNodes : nodes;
     Optional<List<String>> voterIds =
         nodes.equals(List.of(context.listenAddress()))
             ? Optional.of(List.of(replicaId))
             : StartupRules.chooseInitialVoters(
-                replicaId, queryNodes(nodes), nodes, group.getPlacement());
+                replicaId,
+                queryNodes(nodes),
+                requiredNodes,
+                placedNodes,
+                pending ? placement.version() : 0);
     if (voterIds.isEmpty()) {
-      reportWaiting("answers from all of " + nodes + ", because its disk is empty");
+      reportWaiting("answers from all of " + requiredNodes + ", because its disk is empty");
       return false;
     }
     var update =
@@ -233,6 +245,14 @@ final class ReplicaSupervisor<R> {
       update
           .getPendingRebuildBuilder()
           .setPosition(GroupRebuilder.choosePosition(0, knownIndex, System.currentTimeMillis()))
+          .addAllVoterIds(voterIds.get());
+    } else if (pending && !voterIds.get().isEmpty()) {
+      // Every initial voter builds the same empty snapshot.
+      update
+          .getPendingRebuildBuilder()
+          .setPosition(
+              ReplicaStatuses.createPosition(
+                  TimeUnit.MICROSECONDS.toMillis(startIndex), startIndex))
           .addAllVoterIds(voterIds.get());
     }
     LOGGER.info(

@@ -22,11 +22,16 @@ final class StartupRules {
   /**
    * Returns the initial voters for an empty replica: all placed or seeded replicas if the group is
    * new, an empty list if it must join an existing group, and nothing while that is unknown. A
-   * group is new only if every metadata node answers that it has no data for it, and none has seen
-   * a committed placement.
+   * group is new only if all of requiredNodes answer that they have no data for it, and no node has
+   * seen a placement after creationVersion, which is 0 or a placement in which the group is
+   * pending.
    */
   static Optional<List<String>> chooseInitialVoters(
-      String replicaId, GroupSurvey survey, List<Endpoint> allNodes, List<Endpoint> placement) {
+      String replicaId,
+      GroupSurvey survey,
+      List<Endpoint> requiredNodes,
+      List<Endpoint> placement,
+      long creationVersion) {
     for (ReplicaStatus peer : survey.replicas().values()) {
       if (peer.getInitialVoterIdsList().contains(replicaId)) {
         return Optional.of(peer.getInitialVoterIdsList());
@@ -35,8 +40,8 @@ final class StartupRules {
     if (survey.replicas().values().stream().anyMatch(peer -> peer.getPhase() != Phase.EMPTY)) {
       return Optional.of(List.of());
     }
-    if (survey.placementVersion() > 0
-        || !survey.respondents().containsAll(allNodes)
+    if (survey.placementVersion() > creationVersion
+        || !survey.respondents().containsAll(requiredNodes)
         || !survey.replicas().keySet().containsAll(placement)) {
       return Optional.empty();
     }

@@ -53,6 +53,7 @@ final class Dispatcher {
   Dispatcher(
       SchedulerEnvironment environment,
       SchedulerLease lease,
+      int shardCount,
       long hostEventSequence,
       Settings settings) {
     this.environment = environment;
@@ -60,9 +61,13 @@ final class Dispatcher {
     latestHostEventSequence = hostEventSequence;
     ClusterConfig config = environment.config();
     long nowNanos = environment.getTimeNanos();
-    for (int shardId = 0; shardId < config.shardCount(); shardId++) {
-      // A shard that never reported to any scheduler may hold a chunk of any health.
-      shards.add(new TrackedShard(shardId, lease.getShardMinimaOrDefault(shardId, 0), nowNanos));
+    for (int shardId = 0; shardId < shardCount; shardId++) {
+      // An initial shard that never reported may hold a chunk of any health; an added one began
+      // empty.
+      int defaultMinimum = shardId < config.shardCount() ? 0 : Healths.NONE;
+      shards.add(
+          new TrackedShard(
+              shardId, lease.getShardMinimaOrDefault(shardId, defaultMinimum), nowNanos));
     }
     trace = new TermTrace(environment.events(), lease);
     heap = new UploadHeap(shards.size());
@@ -89,6 +94,19 @@ final class Dispatcher {
     overdueHostEvent.recordSequence(hostEventSequence, environment.getTimeNanos());
     if (!newSettings.equals(settings)) {
       settings = newSettings;
+      applySettings();
+    }
+  }
+
+  /** Only a restore or recovery lowers shardCount, and that ends the term. */
+  void updateShardCount(int shardCount) {
+    if (shardCount > shards.size()) {
+      while (shards.size() < shardCount) {
+        shards.add(
+            TrackedShard.createEmpty(
+                shards.size(), latestHostEventSequence, environment.getTimeNanos()));
+      }
+      heap.addShards(shardCount);
       applySettings();
     }
   }

@@ -36,6 +36,7 @@ public final class Scheduler {
   private final StandbyProbes probes;
   private Settings settings = Settings.getDefaultInstance();
   private long hostEventSequence;
+  private int shardCount;
   private @Nullable Dispatcher dispatcher;
   private boolean leaseRequestPending;
   private long nextLeaseRequestNanos;
@@ -48,6 +49,7 @@ public final class Scheduler {
     this.environment = environment;
     identity = SchedulerLease.newBuilder().setHolderId(holderId).setHolderAddress(address).build();
     probes = new StandbyProbes(environment);
+    shardCount = environment.config().shardCount();
     nextLeaseRequestNanos = environment.getTimeNanos();
   }
 
@@ -57,6 +59,14 @@ public final class Scheduler {
     settings = newSettings;
     if (dispatcher != null) {
       dispatcher.updateCluster(hostEventSequence, settings);
+    }
+  }
+
+  /** Supplies the number of active shards, which is the configured one until the first call. */
+  void updateShardCount(int newShardCount) {
+    shardCount = newShardCount;
+    if (dispatcher != null) {
+      dispatcher.updateShardCount(shardCount);
     }
   }
 
@@ -76,7 +86,7 @@ public final class Scheduler {
       sendLeaseRequest(createLeaseRequest().build());
     }
     if (dispatcher == null) {
-      probes.sendDueProbes(nowNanos);
+      probes.sendDueProbes(shardCount, nowNanos);
       return LEASE_INTERVAL_NANOS / 2;
     }
     dispatcher.runStep(leaseDeadlineNanos);
@@ -147,7 +157,8 @@ public final class Scheduler {
     leaseDeadlineNanos = sentNanos + TimeUnit.MILLISECONDS.toNanos(response.getDurationMs());
     if (dispatcher == null || dispatcher.getTerm() != response.getLease().getTerm()) {
       endTerm();
-      dispatcher = new Dispatcher(environment, response.getLease(), hostEventSequence, settings);
+      dispatcher =
+          new Dispatcher(environment, response.getLease(), shardCount, hostEventSequence, settings);
       yieldDeadlineNanos = sentNanos + YIELD_DELAY_NANOS;
       workerDeadlineNanos = sentNanos + WORKERLESS_YIELD_DELAY_NANOS;
     } else {
@@ -156,12 +167,12 @@ public final class Scheduler {
   }
 
   private void yieldToBetterStandby(Dispatcher current, int standbyShardCount, long nowNanos) {
-    int shardCount = current.getReachableShardCount();
-    if (standbyShardCount <= shardCount) {
+    int reachableCount = current.getReachableShardCount();
+    if (standbyShardCount <= reachableCount) {
       yieldDeadlineNanos = nowNanos + YIELD_DELAY_NANOS;
     }
     // Workers poll only the leader, so a leader cannot tell dead workers from a partition.
-    if (standbyShardCount < Math.max(1, shardCount)
+    if (standbyShardCount < Math.max(1, reachableCount)
         || current.getStatus().getAlertsList().stream()
             .noneMatch(alert -> alert.getName().equals(DispatchAlerts.NO_WORKERS))) {
       workerDeadlineNanos = nowNanos + WORKERLESS_YIELD_DELAY_NANOS;

@@ -95,6 +95,7 @@ public final class SchedulerNode implements Node {
   private void updateCluster() {
     ClusterSnapshot snapshot = view.getSnapshot();
     scheduler.updateCluster(snapshot.getHostEventSequence(), snapshot.getSettings());
+    scheduler.updateShardCount(snapshot.getShardCount(context.config()));
   }
 
   private void registerGauge(String name, ToDoubleFunction<SchedulerStatus> value) {

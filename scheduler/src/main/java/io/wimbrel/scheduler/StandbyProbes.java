@@ -18,12 +18,12 @@ final class StandbyProbes {
     nextProbeNanos = environment.getTimeNanos();
   }
 
-  void sendDueProbes(long nowNanos) {
+  void sendDueProbes(int shardCount, long nowNanos) {
     if (nowNanos - nextProbeNanos < 0) {
       return;
     }
     nextProbeNanos = nowNanos + INTERVAL_NANOS;
-    for (int shardId = 0; shardId < environment.config().shardCount(); shardId++) {
+    for (int shardId = 0; shardId < shardCount; shardId++) {
       if (!pendingShards.get(shardId)) {
         sendProbe(shardId);
       }

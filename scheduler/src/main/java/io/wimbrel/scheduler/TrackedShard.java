@@ -77,6 +77,14 @@ final class TrackedShard {
     reportRequestedNanos = nowNanos - MAX_STALENESS_NANOS;
   }
 
+  /** Returns a shard that has just become active, as if it had reported that it is empty. */
+  static TrackedShard createEmpty(int shardId, long hostEventSequence, long nowNanos) {
+    var shard = new TrackedShard(shardId, Healths.NONE, nowNanos);
+    shard.report = shard.report.toBuilder().setHostEventSequence(hostEventSequence).build();
+    shard.reportRequestedNanos = nowNanos;
+    return shard;
+  }
+
   int getShardId() {
     return shardId;
   }

@@ -21,15 +21,21 @@ final class UploadHeap {
 
   private final TreeSet<SelectedChunk> chunks = new TreeSet<>(UploadHeap::compareChunks);
   private final List<Long2ObjectLinkedOpenHashMap<SelectedChunk>> chunksByShard = new ArrayList<>();
-  private final int[][] countsByShardAndHealth;
-  private final int[] reservedCounts;
+  private int[][] countsByShardAndHealth = new int[0][];
+  private int[] reservedCounts = new int[0];
   private int totalReservedCount;
   private long arrivalCount;
 
   UploadHeap(int shardCount) {
-    countsByShardAndHealth = new int[shardCount][Healths.NONE + 1];
-    reservedCounts = new int[shardCount];
-    for (int shardId = 0; shardId < shardCount; shardId++) {
+    addShards(shardCount);
+  }
+
+  /** Raises the number of shards to shardCount. */
+  void addShards(int shardCount) {
+    countsByShardAndHealth = Arrays.copyOf(countsByShardAndHealth, shardCount);
+    reservedCounts = Arrays.copyOf(reservedCounts, shardCount);
+    for (int shardId = chunksByShard.size(); shardId < shardCount; shardId++) {
+      countsByShardAndHealth[shardId] = new int[Healths.NONE + 1];
       chunksByShard.add(new Long2ObjectLinkedOpenHashMap<>());
     }
   }

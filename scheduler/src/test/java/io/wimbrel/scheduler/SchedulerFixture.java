@@ -78,7 +78,7 @@ final class SchedulerFixture implements SchedulerRpcs {
     }
   }
 
-  final List<FakeShard> shards = List.of(new FakeShard(), new FakeShard());
+  final List<FakeShard> shards = new ArrayList<>(List.of(new FakeShard(), new FakeShard()));
   final LeaseResponse.Builder leaseResponse =
       LeaseResponse.newBuilder()
           .setGranted(true)

@@ -217,6 +217,31 @@ class SchedulerTest {
   }
 
   @Test
+  void addedShardJoinsTheTermWithoutStoppingDispatch() {
+    addBacklog();
+    var added = new SchedulerFixture.FakeShard();
+    fixture.shards.add(added);
+    fixture.scheduler.updateShardCount(3);
+    assertThat(fixture.pollGrants(1)).extracting(Grant::getHealth).containsExactly(12);
+
+    added.addChunks(1, 11);
+    fixture.advanceTime(1500);
+    assertThat(fixture.pollGrants(1)).extracting(Grant::getShardId).containsExactly(2);
+  }
+
+  @Test
+  void addedShardThatNeverReportedDoesNotHoldASuccessor() {
+    var added = new SchedulerFixture.FakeShard();
+    added.reachable = false;
+    fixture.shards.add(added);
+    fixture.scheduler.updateShardCount(3);
+    first.addChunks(1, 20);
+    fixture.advanceTime(1000);
+
+    assertThat(fixture.pollGrants(1)).hasSize(1);
+  }
+
+  @Test
   void blockedChunkHoldsHealthierChunks() {
     second.blockedMinimum = 15;
     addBacklog();

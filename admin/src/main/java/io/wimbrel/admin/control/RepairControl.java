@@ -70,7 +70,7 @@ public final class RepairControl {
   /** Excludes a shard from the dispatch rule, or includes it again. */
   public static void setShardExcluded(ClusterAccess access, int shardId, boolean excluded) {
 
-    checkRange("shard", shardId, 0, access.getConfig().shardCount() - 1);
+    checkRange("shard", shardId, 0, access.fetchShardCount() - 1);
     if (fetchExcludedShards(access).contains(shardId) == excluded) {
       return;
     }

@@ -164,7 +164,7 @@ public final class BillingQuery {
             .setOnlyId(onlyId);
     Iterator<DailyUsage> records =
         Iterators.mergeSorted(
-            IntStream.range(0, access.getConfig().shardCount())
+            IntStream.range(0, access.fetchShardCount())
                 .mapToObj(shardId ->
                     iterateShard(
                         request.setShardId(shardId).build(),

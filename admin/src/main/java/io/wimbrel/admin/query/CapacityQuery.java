@@ -120,7 +120,7 @@ public final class CapacityQuery {
   private static List<Surplus> fetchSurpluses(ClusterAccess access, boolean exact) {
     var request =
         SurplusRequest.newBuilder()
-            .setSamplePieces(exact ? 0 : SAMPLE_PIECES / access.getConfig().shardCount());
+            .setSamplePieces(exact ? 0 : SAMPLE_PIECES / access.fetchShardCount());
     return access.runJobOnAllShards(
         ShardHealthServiceGrpc.getComputeSurplusMethod(),
         shardId -> request.setShardId(shardId).build(),

@@ -61,6 +61,12 @@ public final class ClusterAccess {
     return current;
   }
 
+  /** Returns the number of active shards, read linearizably. */
+  public int fetchShardCount() {
+    context.metadata().fetchVersion();
+    return context.metadata().getShardCount();
+  }
+
   public ClusterSnapshot getLastSnapshot() {
     return snapshot;
   }
@@ -121,6 +127,12 @@ public final class ClusterAccess {
   }
 
   public List<ShardStatus> fetchShardStatuses() {
+    fetchShardCount();
+    return fetchKnownShardStatuses();
+  }
+
+  /** Needs no answer from the cluster group. */
+  private List<ShardStatus> fetchKnownShardStatuses() {
     return context.metadata().fetchShardStatuses(MetadataClient.DEFAULT_TIMEOUT).stream()
         .map(Rpcs::await)
         .toList();
@@ -158,8 +170,10 @@ public final class ClusterAccess {
             timeout);
   }
 
+  /** Includes every shard that was active before the call. */
   public <Q, R> List<R> callAllShards(
       MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory, Duration timeout) {
+    fetchShardCount();
     return context.metadata().callAllShards(method, requestFactory, timeout).stream()
         .map(Rpcs::await)
         .toList();
@@ -172,7 +186,7 @@ public final class ClusterAccess {
     List<CompletableFuture<R>> jobs =
         context.metadata().callAllShards(method, requestFactory, timeout);
     try {
-      return jobs.stream().map(job -> awaitJob(job, this::fetchShardStatuses)).toList();
+      return jobs.stream().map(job -> awaitJob(job, this::fetchKnownShardStatuses)).toList();
     } finally {
       jobs.forEach(job -> job.cancel(false));
     }

@@ -76,7 +76,7 @@ public final class LossQuery {
             access,
             FileTotalsRequest.newBuilder()
                 .setAffectedOnly(true)
-                .setSampleChunks(SAMPLE_CHUNKS / access.getConfig().shardCount()));
+                .setSampleChunks(SAMPLE_CHUNKS / access.fetchShardCount()));
     ClusterSnapshot snapshot = access.fetchSnapshot();
     Map<Integer, SubscriberTotals> buckets = indexByBucket(shards);
     // The totals of an affected subscriber include its unaffected buckets.

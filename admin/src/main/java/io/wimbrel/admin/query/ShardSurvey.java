@@ -37,8 +37,7 @@ public record ShardSurvey(
   private static final Duration CATCH_UP_POLL_INTERVAL = Duration.ofMillis(25);
 
   public static ShardSurvey surveyAllShards(ClusterAccess access) {
-    return surveyShards(
-        access, IntStream.range(0, access.getConfig().shardCount()).boxed().toList());
+    return surveyShards(access, IntStream.range(0, access.fetchShardCount()).boxed().toList());
   }
 
   /** Reads in the order in which a host event travels: detector, cluster group, shards. */

@@ -74,9 +74,8 @@ public final class UnavailableFileQuery {
     var position = after.isEmpty() ? UnavailableFilesRequest.newBuilder() : parseToken(after);
     List<UnavailableFilesRequest.Builder> requests = new ArrayList<>();
     if (subscriberName.isEmpty() && !position.getSingleSubscriber()) {
-      for (int shardId = position.getShardId();
-          shardId < access.getConfig().shardCount();
-          shardId++) {
+      int shardCount = access.fetchShardCount();
+      for (int shardId = position.getShardId(); shardId < shardCount; shardId++) {
         requests.add(
             requests.isEmpty()
                 ? position

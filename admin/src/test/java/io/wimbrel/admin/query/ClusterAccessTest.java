@@ -5,8 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.Impact;
 import io.wimbrel.protocol.v1.ImpactRequest;
+import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.protocol.v1.ShardStatus;
@@ -38,9 +41,17 @@ class ClusterAccessTest {
     }
   }
 
+  private static final class EmptyClusterGroup extends ClusterServiceGrpc.ClusterServiceImplBase {
+    @Override
+    public void pollCluster(PollClusterRequest request, StreamObserver<ClusterUpdate> observer) {
+      FakeCluster.sendResponse(observer, ClusterUpdate.getDefaultInstance());
+    }
+  }
+
   @Test
   void jobFailsWhenItsShardFailsAfterItsStart(@TempDir Path directory) throws IOException {
-    try (var context = FakeCluster.startCluster(directory, new FailingShard())) {
+    try (var context =
+        FakeCluster.startCluster(directory, new FailingShard(), new EmptyClusterGroup())) {
       var access = new ClusterAccess(context);
 
       assertTimeoutPreemptively(

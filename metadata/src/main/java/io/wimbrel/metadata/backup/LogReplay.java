@@ -50,7 +50,7 @@ final class LogReplay implements AutoCloseable {
   private final ClusterStateMachine cluster;
   private final Map<Integer, Group> groups = new HashMap<>();
 
-  /** staging is a data directory with the seeds of all groups. */
+  /** staging is a data directory with the seeds of a full backup. */
   LogReplay(Path staging, ClusterConfig config) {
     this.staging = staging;
     this.config = config;
@@ -95,23 +95,45 @@ final class LogReplay implements AutoCloseable {
   private int findLaggingGroup(LogCut start, LogCut cut) throws IOException {
     for (int groupIndex = 0; groupIndex < cut.getLogIndexesCount(); groupIndex++) {
       long logIndex = cut.getLogIndexes(groupIndex);
-      if (start.getLogIndexes(groupIndex) < logIndex
-          && openGroup(groupIndex).reachedIndex < logIndex) {
+      if (getLogIndex(start, groupIndex) < logIndex
+          && (!hasState(groupIndex) || openGroup(groupIndex).reachedIndex < logIndex)) {
         return groupIndex;
       }
     }
     return -1;
   }
 
+  /** Returns 0 for a group that was added after cut. */
+  private static long getLogIndex(LogCut cut, int groupIndex) {
+    return groupIndex < cut.getLogIndexesCount() ? cut.getLogIndexes(groupIndex) : 0;
+  }
+
+  private boolean hasState(int groupIndex) {
+    return groups.containsKey(groupIndex)
+        || DurableFiles.exists(RaftRuntime.getSeedDirectory(staging, groupIndex));
+  }
+
   /** Returns the segment's last cut. */
   private LogCut applySegment(BackupReader reader, LogCut start, LogCut end) throws IOException {
-    LogCut lastCut = LogSegmentHeader.parseFrom(reader.readRecord()).getCutsList().getLast();
+    var header = LogSegmentHeader.parseFrom(reader.readRecord());
+    header
+        .getStartIndexesMap()
+        .forEach((groupIndex, startIndex) -> {
+          if (groupIndex < end.getLogIndexesCount() && !hasState(groupIndex)) {
+            ShardStateMachine shard = openShard(groupIndex);
+            shard.markRestored(startIndex);
+            groups.put(groupIndex, new Group(shard));
+          }
+        });
     for (byte[] record = reader.readRecord(); record.length > 0; record = reader.readRecord()) {
       LogBlock block = LogBlock.parseFrom(record);
       int groupIndex = block.getRange().getGroupIndex();
+      if (!hasState(groupIndex)) {
+        continue;
+      }
       Group group = openGroup(groupIndex);
-      long reachedIndex = Math.max(group.reachedIndex, start.getLogIndexes(groupIndex));
-      long lastIndex = Math.min(block.getRange().getLastIndex(), end.getLogIndexes(groupIndex));
+      long reachedIndex = Math.max(group.reachedIndex, getLogIndex(start, groupIndex));
+      long lastIndex = Math.min(block.getRange().getLastIndex(), getLogIndex(end, groupIndex));
       if (block.getRange().getAfterIndex() <= reachedIndex && lastIndex > reachedIndex) {
         List<ReplicatedStateMachine.Entry> entries =
             block.getCommandsList().stream()
@@ -130,38 +152,45 @@ final class LogReplay implements AutoCloseable {
         group.reachedIndex = lastIndex;
       }
     }
-    return lastCut;
+    return header.getCutsList().getLast();
   }
 
-  /** Records the incident of the restore, and replaces the seeds of the changed groups. */
-  void saveSeeds(Instant reachedTime) throws IOException {
+  /**
+   * Records the incident of the restore, replaces the seeds of the changed groups, and returns the
+   * restored shard count.
+   */
+  int saveSeeds(Instant reachedTime) throws IOException {
     Rpcs.await(openGroup(MetadataGroups.CLUSTER_GROUP_INDEX).application);
     cluster.recordRestore(reachedTime, Instant.now());
     for (Map.Entry<Integer, Group> group : groups.entrySet()) {
       Rpcs.await(group.getValue().application);
       Path seed = RaftRuntime.getSeedDirectory(staging, group.getKey());
       DurableFiles.deleteTree(seed);
+      DurableFiles.createDirectories(seed.resolveSibling(""));
       group.getValue().stateMachine.saveSnapshot(seed);
     }
+    return cluster.getShardCount();
   }
 
   private Group openGroup(int groupIndex) throws IOException {
     Group group = groups.get(groupIndex);
     if (group == null) {
       ReplicatedStateMachine<?> stateMachine =
-          groupIndex == MetadataGroups.CLUSTER_GROUP_INDEX
-              ? cluster
-              : resources.addResource(
-                  new ShardStateMachine(
-                      MetadataGroups.getShardId(groupIndex),
-                      config,
-                      getStateDirectory(groupIndex),
-                      EventSink.DISABLED));
+          groupIndex == MetadataGroups.CLUSTER_GROUP_INDEX ? cluster : openShard(groupIndex);
       stateMachine.loadSnapshot(RaftRuntime.getSeedDirectory(staging, groupIndex));
       group = new Group(stateMachine);
       groups.put(groupIndex, group);
     }
     return group;
+  }
+
+  private ShardStateMachine openShard(int groupIndex) {
+    return resources.addResource(
+        new ShardStateMachine(
+            MetadataGroups.getShardId(groupIndex),
+            config,
+            getStateDirectory(groupIndex),
+            EventSink.DISABLED));
   }
 
   private Path getStateDirectory(int groupIndex) {

@@ -12,6 +12,7 @@ import io.wimbrel.metadata.cluster.v1.BackupPosition;
 import io.wimbrel.metadata.cluster.v1.LogCut;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.rpc.MetadataGroups;
+import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.LogBlock;
 import io.wimbrel.protocol.v1.LogPosition;
@@ -119,7 +120,8 @@ final class LogShipper {
    * Reads the cluster group's index last, so that the cut has every host and subscriber that a
    * shard names. Returns nothing if a subscriber or host was removed meanwhile, because the cut
    * could then have files without a subscriber, or pieces on a removed host. A shard that does not
-   * answer keeps its index of previous, so that it does not stop the backup of the others.
+   * answer keeps its index of previous, so that it does not stop the backup of the others. A cut
+   * during which shards became active is discarded too, because it lacks them.
    */
   private Optional<LogCut> takeCut(LogCut previous) {
     LogCut.Builder cut =
@@ -127,8 +129,9 @@ final class LogShipper {
             .setCompleteVersion(replica.stateMachine().getAppliedIndex())
             .setCompleteAtMs(System.currentTimeMillis())
             .addLogIndexes(0);
+    int shardCount = replica.stateMachine().getShardCount();
     List<CompletableFuture<Long>> shardIndexes =
-        IntStream.range(0, context.config().shardCount())
+        IntStream.range(0, shardCount)
             .mapToObj(shardId -> fetchLogIndex(MetadataGroups.getGroupIndex(shardId)))
             .toList();
     for (CompletableFuture<Long> shardIndex : shardIndexes) {
@@ -138,7 +141,7 @@ final class LogShipper {
         if (previous.getLogIndexesCount() == 0) {
           throw e;
         }
-        cut.addLogIndexes(previous.getLogIndexes(cut.getLogIndexesCount()))
+        cut.addLogIndexes(getLogIndex(previous, cut.getLogIndexesCount()))
             .setCompleteVersion(previous.getCompleteVersion())
             .setCompleteAtMs(previous.getCompleteAtMs());
       }
@@ -148,17 +151,26 @@ final class LogShipper {
     // A deposed leader's replica may lack the removal.
     Rpcs.await(replica.log().awaitReadIndex());
     return replica.stateMachine().hasRemovalAfter(cut.getCompleteVersion())
+            || replica.stateMachine().getShardCount() != shardCount
         ? Optional.empty()
         : Optional.of(cut.build());
   }
 
+  /**
+   * A group that was added after cut is at its start index. If a later addition has replaced that,
+   * the result is 0, and a new chain starts.
+   */
+  private long getLogIndex(LogCut cut, int groupIndex) {
+    return groupIndex < cut.getLogIndexesCount()
+        ? cut.getLogIndexes(groupIndex)
+        : ReplicaPlacement.fromRecord(replica.getPlacement()).getStartIndex(groupIndex);
+  }
+
   private CompletableFuture<Long> fetchLogIndex(int groupIndex) {
-    LogCut shipped = position.getLastCut();
     var request =
         LogRange.newBuilder()
             .setGroupIndex(groupIndex)
-            .setAfterIndex(
-                groupIndex < shipped.getLogIndexesCount() ? shipped.getLogIndexes(groupIndex) : 0);
+            .setAfterIndex(getLogIndex(position.getLastCut(), groupIndex));
     return callLeader(
             RaftServiceGrpc.getConfirmLogIndexMethod(),
             request.build(),
@@ -168,16 +180,24 @@ final class LogShipper {
 
   private void shipSegment(SegmentName name, LogCut start, List<LogCut> cuts) throws IOException {
     LogCut end = cuts.getLast();
+    long[] afterIndexes =
+        IntStream.range(0, end.getLogIndexesCount())
+            .mapToLong(group -> getLogIndex(start, group))
+            .toArray();
+    var header = LogSegmentHeader.newBuilder().addAllCuts(cuts);
+    for (int group = start.getLogIndexesCount(); group < afterIndexes.length; group++) {
+      header.putStartIndexes(group, afterIndexes[group]);
+    }
     target.requirePosition(position);
     target.writeRecords(
         name.toString(),
         writer -> {
-          writer.writeRecord(LogSegmentHeader.newBuilder().addAllCuts(cuts).build());
+          writer.writeRecord(header.build());
           // Each group's first block is fetched at once, because its leader may be at another site.
           List<CompletableFuture<LogBlock>> firstBlocks =
               IntStream.range(0, end.getLogIndexesCount())
-                  .filter(group -> start.getLogIndexes(group) < end.getLogIndexes(group))
-                  .mapToObj(group -> fetchBlock(group, start.getLogIndexes(group), end))
+                  .filter(group -> afterIndexes[group] < end.getLogIndexes(group))
+                  .mapToObj(group -> fetchBlock(group, afterIndexes[group], end))
                   .toList();
           for (CompletableFuture<LogBlock> firstBlock : firstBlocks) {
             copyBlocks(Rpcs.await(firstBlock), end, writer);

@@ -141,7 +141,8 @@ public final class MetadataBackup {
   /**
    * Copies the cluster group last, so that it has every host and subscriber that a shard names. A
    * shard is copied again if one of its subscribers was deleted meanwhile, because its copy could
-   * hold files that belong to no subscriber.
+   * hold files that belong to no subscriber. A shard that became active meanwhile is copied in the
+   * same way.
    */
   private static void copyGroups(
       NodeContext context, ClusterVersion startVersion, BackupWriter writer)
@@ -150,12 +151,15 @@ public final class MetadataBackup {
         startVersion.getFeatureLevel() >= FeatureLevels.LEVEL_2 ? MAX_GROUP_RESTARTS : 0;
     long knownVersion = startVersion.getVersion();
     var groupIndexes = new TreeSet<Integer>();
-    IntStream.range(0, context.config().shardCount())
-        .forEach(shardId -> groupIndexes.add(MetadataGroups.getGroupIndex(shardId)));
+    int shardCount = Math.max(context.config().shardCount(), startVersion.getShardCount());
+    IntStream.range(0, shardCount).map(MetadataGroups::getGroupIndex).forEach(groupIndexes::add);
     for (int pass = 0; !groupIndexes.isEmpty(); pass++) {
       if (pass > maxRestarts) {
         throw Status.UNAVAILABLE
-            .withDescription("subscribers were deleted during each of " + pass + " backup passes")
+            .withDescription(
+                "subscribers were deleted or shards added during each of "
+                    + pass
+                    + " backup passes")
             .asRuntimeException();
       }
       groupIndexes.add(MetadataGroups.CLUSTER_GROUP_INDEX);
@@ -168,6 +172,9 @@ public final class MetadataBackup {
       ClusterUpdate update = pollSubscribers(context, knownVersion);
       knownVersion = update.getVersion().getVersion();
       groupIndexes.clear();
+      while (shardCount < update.getVersion().getShardCount()) {
+        groupIndexes.add(MetadataGroups.getGroupIndex(shardCount++));
+      }
       update.getSubscribersList().stream()
           .filter(Subscriber::getDeleted)
           .forEach(deleted -> groupIndexes.add(MetadataGroups.getGroupIndex(deleted.getShardId())));

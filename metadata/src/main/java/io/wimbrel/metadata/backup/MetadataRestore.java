@@ -193,14 +193,16 @@ public final class MetadataRestore {
           .isAfter(until)) {
         return Optional.empty();
       }
+      int shardCount;
       try (var replay = new LogReplay(staging, config)) {
         if (plan != null) {
           replay.applySegments(
               source, plan.segments(), manifest.getPosition().getLastCut(), plan.end());
         }
-        replay.saveSeeds(reachedTime);
+        shardCount = replay.saveSeeds(reachedTime);
       }
       finishSeeds(
+          shardCount,
           keys,
           Math.max(manifest.getStartVersion(), plan == null ? 0 : plan.end().getCompleteVersion()));
       return Optional.of(
@@ -264,7 +266,8 @@ public final class MetadataRestore {
     return keys;
   }
 
-  private void finishSeeds(List<KeyRecords> keys, long completeVersion) throws IOException {
+  private void finishSeeds(int shardCount, List<KeyRecords> keys, long completeVersion)
+      throws IOException {
     // Parsing concatenated messages would keep only the last counters.
     var content = new ByteArrayOutputStream();
     for (KeyRecords records : keys) {
@@ -272,7 +275,7 @@ public final class MetadataRestore {
     }
     DurableFiles.writeFile(getSeedKeysFile(staging), content.toByteArray());
     long issuedIndex = keys.stream().mapToLong(KeyRecords::getLogIndex).max().orElseThrow();
-    for (int groupIndex = 0; groupIndex <= config.shardCount(); groupIndex++) {
+    for (int groupIndex = 0; groupIndex <= shardCount; groupIndex++) {
       RaftRuntime.writeSeedIndexFloor(staging, groupIndex, issuedIndex);
       DurableFiles.syncDirectoryContents(RaftRuntime.getSeedDirectory(staging, groupIndex));
     }

@@ -60,7 +60,7 @@ public final class BalancePublisher {
   /** The hosts' own reports would count a moved piece twice, until its source has collected it. */
   private long fetchStripeBytes() {
     var calls =
-        IntStream.range(0, context.config().shardCount())
+        IntStream.range(0, context.metadata().getShardCount())
             .mapToObj(shardId ->
                 context
                     .metadata()

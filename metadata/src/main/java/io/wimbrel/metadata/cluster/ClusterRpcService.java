@@ -9,6 +9,7 @@ import io.wimbrel.metadata.placement.PlacementBalancer;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.AddShardsRequest;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
@@ -103,6 +104,11 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
   @Override
   public void changeMembers(MembershipChange request, StreamObserver<PlacementRecord> observer) {
     replica.respondAsLeader(observer, () -> balancer.changeMembers(request));
+  }
+
+  @Override
+  public void addShards(AddShardsRequest request, StreamObserver<PlacementRecord> observer) {
+    replica.respondAsLeader(observer, () -> balancer.addShards(request.getShardCount()));
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.wimbrel.metadata.cluster.v1.ClusterCommand;
 import io.wimbrel.metadata.cluster.v1.HostExpiryPass;
 import io.wimbrel.metadata.store.MetadataStore;
 import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.Empty;
@@ -49,7 +50,7 @@ public final class ClusterStateMachine
   private static final int FORMAT_VERSION = 2;
 
   private final MetadataStore store;
-  private final int shardCount;
+  private final int initialShardCount;
   private final UnaryOperator<IssuedRecords> lostChangeSource;
   private final Set<CompletableFuture<Boolean>> pollers = ConcurrentHashMap.newKeySet();
   private volatile ClusterTables tables;
@@ -60,9 +61,9 @@ public final class ClusterStateMachine
 
   /** lostChangeSource adds the revocations and ids that a restore or recovery may have lost. */
   public ClusterStateMachine(
-      Path directory, int shardCount, UnaryOperator<IssuedRecords> lostChangeSource) {
+      Path directory, int initialShardCount, UnaryOperator<IssuedRecords> lostChangeSource) {
     this.lostChangeSource = lostChangeSource;
-    this.shardCount = shardCount;
+    this.initialShardCount = initialShardCount;
     store = MetadataStore.open(directory, FORMAT_VERSION);
     tables = new ClusterTables(store);
   }
@@ -108,7 +109,7 @@ public final class ClusterStateMachine
           SubscriberCommands.createSubscriber(
               tables,
               command.getCreateSubscriberRoundRobin(),
-              (tables.getNextSubscriberId() - 1) % shardCount,
+              (tables.getNextSubscriberId() - 1) % initialShardCount,
               logIndex);
       case CREATE_SUBSCRIBER ->
           SubscriberCommands.createSubscriber(
@@ -173,6 +174,22 @@ public final class ClusterStateMachine
           .withDescription("the placement has changed since version " + candidate.getVersion())
           .asRuntimeException();
     }
+    int shardCount =
+        MetadataGroups.countShards(
+            candidate.getAddition().getPending()
+                ? candidate.getAddition().getFirstGroupIndex()
+                : candidate.getGroupsCount());
+    // After a restore, the proposer may not have polled the shard count yet.
+    if (getShardCount() > initialShardCount && shardCount < getShardCount()) {
+      throw Status.UNAVAILABLE
+          .withDescription(
+              "the placement has %d active shards, but the cluster has %d"
+                  .formatted(shardCount, getShardCount()))
+          .asRuntimeException();
+    }
+    if (shardCount > getShardCount()) {
+      tables.putShardCount(shardCount, logIndex);
+    }
     tables.putPlacement(candidate, logIndex);
     return tables.getPlacement();
   }
@@ -214,6 +231,11 @@ public final class ClusterStateMachine
       tables.getHistory().putEntry(HistoryEntry.newBuilder().setIncident(incident).build());
       tables.commitChanges(getAppliedIndex());
     }
+  }
+
+  /** Returns the number of active shards. */
+  public synchronized int getShardCount() {
+    return Math.max(initialShardCount, tables.getVersion().getShardCount());
   }
 
   synchronized PlacementRecord getPlacement() {

@@ -169,6 +169,10 @@ final class ClusterTables {
     version.setVersion(logIndex);
   }
 
+  void putShardCount(int shardCount, long logIndex) {
+    version.setVersion(logIndex).setShardCount(shardCount);
+  }
+
   void putMasterKeyState(MasterKeyState state, long logIndex) {
     version.setVersion(logIndex).setMasterKeys(state);
   }

@@ -62,7 +62,7 @@ public final class HostExpiry {
   private List<Integer> selectEmptyHosts(List<Integer> candidateIds) {
     List<Integer> hostIds = candidateIds;
     for (int shardId = 0;
-        shardId < context.config().shardCount() && !hostIds.isEmpty();
+        shardId < replica.stateMachine().getShardCount() && !hostIds.isEmpty();
         shardId++) {
       var request = ShardHosts.newBuilder().setShardId(shardId).addAllHostIds(hostIds).build();
       hostIds =

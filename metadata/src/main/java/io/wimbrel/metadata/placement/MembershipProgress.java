@@ -10,9 +10,12 @@ import java.util.stream.IntStream;
 
 /** The state of a membership change at one survey. No I/O. */
 record MembershipProgress(ReplicaPlacement placement, ClusterSurvey survey) {
-  /** Returns whether every member answers, no node is retiring, and no replica is moving. */
+  /**
+   * Returns whether every member answers, no node is retiring, and no group is pending or moving.
+   */
   boolean isIdle() {
     return placement.retiringNodes().isEmpty()
+        && !placement.hasPendingGroups()
         && survey.getRespondents().containsAll(placement.nodes())
         && listMovingGroups().isEmpty();
   }

@@ -46,7 +46,8 @@ final class MembershipRules {
             List.copyOf(nodes),
             List.copyOf(retiringNodes),
             placement.groups(),
-            placement.sites().merge(Sites.parse(change.getSitesMap())));
+            placement.sites().merge(Sites.parse(change.getSitesMap())),
+            placement.addition());
     checkSites(placement, changed);
     return changed;
   }

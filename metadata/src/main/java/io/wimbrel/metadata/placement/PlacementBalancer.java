@@ -16,13 +16,14 @@ import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.MembershipChange;
 import io.wimbrel.protocol.v1.PlacementRecord;
 import io.wimbrel.raft.ClusterSurvey;
+import io.wimbrel.raft.RaftRuntime;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +52,7 @@ public final class PlacementBalancer implements AutoCloseable {
 
   private final NodeContext context;
   private final PlacementStore store;
-  private final AtomicLongArray shardChunkCounts;
+  private final Map<Integer, Long> shardChunkCounts = new ConcurrentHashMap<>();
   private final DeadNodeTracker deadNodeTracker;
   private final PeriodicTask task;
   private long nextSurveyNanos = System.nanoTime();
@@ -63,15 +64,21 @@ public final class PlacementBalancer implements AutoCloseable {
   public PlacementBalancer(NodeContext context, PlacementStore store) {
     this.context = context;
     this.store = store;
-    shardChunkCounts = new AtomicLongArray(context.config().shardCount());
+
     deadNodeTracker =
         new DeadNodeTracker(Duration.ofSeconds(context.config().metadataReplacementDelayS()));
     task = PeriodicTask.start("placement-balancer", STEP_INTERVAL, this::runStep);
   }
 
-  /** Returns the last measured chunk counts by shard id. */
+  /** Returns the last measured chunk counts of the active shards, by shard id. */
   public List<Long> getShardChunkCounts() {
-    return IntStream.range(0, shardChunkCounts.length()).mapToObj(shardChunkCounts::get).toList();
+    context
+        .metadata()
+        .getPlacementCache()
+        .offerPlacement(ReplicaPlacement.fromRecord(store.getPlacement()));
+    return IntStream.range(0, context.metadata().getShardCount())
+        .mapToObj(shardId -> shardChunkCounts.getOrDefault(shardId, 0L))
+        .toList();
   }
 
   /**
@@ -86,12 +93,7 @@ public final class PlacementBalancer implements AutoCloseable {
             "no metadata node of this cluster answers at " + node + "; start it first");
       }
     }
-    var current = ReplicaPlacement.fromRecord(store.getPlacement());
-    if (current.version() == 0) {
-      throw Status.UNAVAILABLE
-          .withDescription("some metadata groups have no leader yet")
-          .asRuntimeException();
-    }
+    ReplicaPlacement current = requireCommittedPlacement();
     if (change.getSitesCount() > 0 && !canStoreSites()) {
       throw new IllegalArgumentException(
           "sites need feature level %d, but the cluster has level %d; finish the upgrade first"
@@ -100,6 +102,37 @@ public final class PlacementBalancer implements AutoCloseable {
     return store.replacePlacement(
         MembershipRules.changeMembers(current, change, context.config().metadataNodes().size())
             .toRecord());
+  }
+
+  /**
+   * Commits the pending groups that raise the total to shardCount. Blocks while it surveys nodes.
+   */
+  public CompletableFuture<PlacementRecord> addShards(int shardCount) {
+    if (store.getFeatureLevel() < FeatureLevels.LEVEL_4) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription(
+              "adding shards needs feature level %d, but the cluster has level %d; see 'wimbrel metadata status'"
+                  .formatted(FeatureLevels.LEVEL_4, store.getFeatureLevel()))
+          .asRuntimeException();
+    }
+    ReplicaPlacement current = requireCommittedPlacement();
+    return store.replacePlacement(
+        ShardAdditions.addGroups(
+                current,
+                shardCount,
+                ClusterSurvey.queryMembers(context, current).getRespondents(),
+                RaftRuntime.chooseStartIndex(current.version()))
+            .toRecord());
+  }
+
+  private ReplicaPlacement requireCommittedPlacement() {
+    var current = ReplicaPlacement.fromRecord(store.getPlacement());
+    if (current.version() == 0) {
+      throw Status.UNAVAILABLE
+          .withDescription("some metadata groups have no leader yet")
+          .asRuntimeException();
+    }
+    return current;
   }
 
   private void runStep() {
@@ -116,7 +149,7 @@ public final class PlacementBalancer implements AutoCloseable {
     ReplicaPlacement current =
         stored.version() == 0 ? context.metadata().getPlacementCache().refreshPlacement() : stored;
     ClusterSurvey survey = ClusterSurvey.queryMembers(context, current);
-    // No group is created once a placement is committed.
+    // Once a placement is committed, only its pending groups are created.
     if (current.version() == 0
         && !survey.groups().stream().allMatch(ClusterSurvey.Group::hasLeader)) {
       return;
@@ -132,11 +165,16 @@ public final class PlacementBalancer implements AutoCloseable {
     ReplicaPlacement next =
         PlacementPlanner.planPlacement(current.withSites(sites), survey, fetchedChunkCounts, goal)
             .withSites(canStoreSites() ? sites : Sites.NONE);
+    if (next.hasPendingGroups()
+        && ShardAdditions.arePendingShardsReady(context.metadata(), next, survey)) {
+      next = next.completeAddition();
+    }
     if (!next.equals(stored)) {
       Rpcs.await(
           store.replacePlacement(next.toRecord().toBuilder().setVersion(stored.version()).build()));
       logChanges(current, next);
-    } else if (survey.groups().stream().allMatch(ClusterSurvey.Group::isStable)) {
+    } else if (!stored.hasPendingGroups()
+        && survey.groups().stream().allMatch(ClusterSurvey.Group::isStable)) {
       surveyedVersion = stored.version();
       nextSurveyNanos = System.nanoTime() + IDLE_INTERVAL.toNanos();
     }
@@ -163,11 +201,11 @@ public final class PlacementBalancer implements AutoCloseable {
   }
 
   private void refreshChunkCounts() {
-    if (fetchedChunkCounts.size() < shardChunkCounts.length()
+    if (fetchedChunkCounts.size() < context.metadata().getShardCount()
         || System.nanoTime() - fetchNanos >= IDLE_INTERVAL.toNanos()) {
       fetchNanos = System.nanoTime();
       fetchedChunkCounts = ShardSizes.fetchChunkCounts(context);
-      fetchedChunkCounts.forEach(shardChunkCounts::set);
+      shardChunkCounts.putAll(fetchedChunkCounts);
     }
   }
 

@@ -102,7 +102,8 @@ final class PlacementPlanner {
         retired ? current.listActiveNodes() : current.nodes(),
         retired ? List.of() : current.retiringNodes(),
         planner.groups,
-        current.sites());
+        current.sites(),
+        current.addition());
   }
 
   /**

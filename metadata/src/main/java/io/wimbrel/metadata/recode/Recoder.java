@@ -84,7 +84,7 @@ public final class Recoder {
     if (current == null) {
       return;
     }
-    var space = new RecodingSpace(cluster.getHosts(), config);
+    var space = new RecodingSpace(cluster, config);
     pauseReason =
         space
             .findShortage()

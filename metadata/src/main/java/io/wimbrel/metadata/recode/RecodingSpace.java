@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.recode;
 
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.piece.HostSpace;
@@ -15,13 +16,15 @@ final class RecodingSpace {
 
   private final List<HostRecord> hosts;
   private final ClusterConfig config;
+  private final int shardCount;
   private int targetCount;
 
   /** The targets' free bytes above MIN_FREE_PERCENT of all space; negative below it. */
   private double spareBytes;
 
-  RecodingSpace(List<HostRecord> hosts, ClusterConfig config) {
-    this.hosts = hosts;
+  RecodingSpace(ClusterSnapshot cluster, ClusterConfig config) {
+    hosts = cluster.getHosts();
+    shardCount = cluster.getShardCount(config);
     this.config = config;
     for (HostRecord host : hosts) {
       if (HostStatuses.isLive(host.getStatus())) {
@@ -39,8 +42,7 @@ final class RecodingSpace {
 
   /** Returns one shard's share of the spare space, in full chunks and rounded up. */
   long countSpareChunks() {
-    return (long)
-        Math.ceil(spareBytes / config.shardCount() / config.totalPieces() / config.pieceBytes());
+    return (long) Math.ceil(spareBytes / shardCount / config.totalPieces() / config.pieceBytes());
   }
 
   /** Returns why recoding must pause, if it must. */

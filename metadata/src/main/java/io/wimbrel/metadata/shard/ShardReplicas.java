@@ -4,6 +4,7 @@ import io.grpc.BindableService;
 import io.grpc.Status;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
@@ -142,10 +143,11 @@ public final class ShardReplicas implements AutoCloseable {
   }
 
   public ShardReplica getShard(int shardId) {
-    if (shardId < 0 || shardId >= context.config().shardCount()) {
+    // The caller may know of an added shard before this node does.
+    if (shardId < 0 || shardId >= ClusterConfig.MAX_SHARD_COUNT) {
       throw new IllegalArgumentException(
           "shard_id must be from 0 to %d, but was %d"
-              .formatted(context.config().shardCount() - 1, shardId));
+              .formatted(ClusterConfig.MAX_SHARD_COUNT - 1, shardId));
     }
     ShardReplica replica = replicas.get(shardId);
     if (replica == null) {

@@ -46,7 +46,10 @@ public final class UsageReporter implements AutoCloseable {
     return (int) TimeUnit.MILLISECONDS.toDays(timeMs);
   }
 
-  /** Returns the shard that keeps the usage of hostId. Queries do not depend on this choice. */
+  /**
+   * Returns the shard that keeps the usage of hostId. It is an initial shard, so that all processes
+   * agree while shards are added. Queries do not depend on this choice.
+   */
   public int getHostShardId(int hostId) {
     return hostId % context.config().shardCount();
   }

@@ -1,5 +1,6 @@
 package io.wimbrel.protocol.cluster;
 
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.BucketRecord;
 import io.wimbrel.protocol.v1.ClusterUpdate;
@@ -83,6 +84,11 @@ public final class ClusterSnapshot {
   /** Returns the committed feature level. */
   public int getFeatureLevel() {
     return Math.max(FeatureLevels.LEVEL_1, version.getFeatureLevel());
+  }
+
+  /** Returns the number of active shards. */
+  public int getShardCount(ClusterConfig config) {
+    return Math.max(config.shardCount(), version.getShardCount());
   }
 
   public MasterKeyState getMasterKeyState() {

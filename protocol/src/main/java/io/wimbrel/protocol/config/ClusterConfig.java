@@ -50,6 +50,9 @@ public record ClusterConfig(
   /** Starts a backup_directory that names a bucket. */
   public static final String S3_SCHEME = "s3://";
 
+  /** Limits the initial shardCount, and the shards that are added later. */
+  public static final int MAX_SHARD_COUNT = 1024;
+
   public ClusterConfig {
     metadataNodes = List.copyOf(metadataNodes);
     checkRange("format_version", formatVersion, 1, 1);
@@ -68,7 +71,7 @@ public record ClusterConfig(
           "metadata_replicas must be 3 or 5, but was " + metadataReplicas);
     }
     checkRange("metadata_replacement_delay_s", metadataReplacementDelayS, 1, Integer.MAX_VALUE);
-    checkRange("shard_count", shardCount, 1, 1024);
+    checkRange("shard_count", shardCount, 1, MAX_SHARD_COUNT);
     checkRange("total_pieces", totalPieces, 2, ErasureScheme.MAX_TOTAL_PIECES);
     checkRange("data_pieces", dataPieces, 1, totalPieces - 1);
     checkRange("min_upload_pieces", minUploadPieces, dataPieces, totalPieces);

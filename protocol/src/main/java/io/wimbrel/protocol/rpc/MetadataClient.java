@@ -7,16 +7,21 @@ import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.ClusterUpdate;
+import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.protocol.v1.ShardStatus;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -31,15 +36,18 @@ public final class MetadataClient {
   private static final int RETRY_DELAY_MS = 50;
 
   private final RpcTransport transport;
-  private final int shardCount;
+  private final int initialShardCount;
+  private final AtomicReference<ClusterVersion> newestVersion =
+      new AtomicReference<>(ClusterVersion.getDefaultInstance());
   private final PlacementCache placementCache;
   private final NodeRoutes routes;
   private final LeaderWatch leaderWatch;
   private final Map<Integer, Endpoint> leadersByGroup = new ConcurrentHashMap<>();
 
-  public MetadataClient(RpcTransport transport, List<Endpoint> nodes, Sites sites, int shardCount) {
+  public MetadataClient(
+      RpcTransport transport, List<Endpoint> nodes, Sites sites, int initialShardCount) {
     this.transport = transport;
-    this.shardCount = shardCount;
+    this.initialShardCount = initialShardCount;
     placementCache = new PlacementCache(transport, nodes, sites);
     routes = new NodeRoutes(transport, placementCache);
     leaderWatch = new LeaderWatch(transport, placementCache, routes);
@@ -54,11 +62,40 @@ public final class MetadataClient {
     return placementCache.getPlacement();
   }
 
-  /** Polls the cluster group, and caches the placement of its answer. */
+  /** Returns the number of active shards, as of the newest poll or placement of this process. */
+  public int getShardCount() {
+    ClusterVersion version = Objects.requireNonNull(newestVersion.get());
+    ReplicaPlacement placement = getPlacement();
+    // A restore can return to fewer shards than an earlier placement has.
+    int placedCount =
+        placement.version() > version.getRestoreVersion() ? placement.countActiveShards() : 0;
+    return Math.max(initialShardCount, Math.max(version.getShardCount(), placedCount));
+  }
+
+  /** Returns the number of groups, including pending ones. A restored cluster has no placement. */
+  public int countGroups(ReplicaPlacement placement) {
+    return Math.max(MetadataGroups.countGroups(getShardCount()), placement.groups().size());
+  }
+
+  /** Reads the cluster version linearizably, which also updates {@link #getShardCount}. */
+  public ClusterVersion fetchVersion() {
+    var request =
+        PollClusterRequest.newBuilder()
+            .setKnownVersion(Long.MAX_VALUE)
+            .setReturnImmediately(true)
+            .setOmitHosts(true)
+            .setOmitSubscribers(true);
+    return Rpcs.await(pollCluster(request.build())).getVersion();
+  }
+
+  /** Polls the cluster group, and caches the placement and the shard count of its answer. */
   public CompletableFuture<ClusterUpdate> pollCluster(PollClusterRequest request) {
     return callCluster(ClusterServiceGrpc.getPollClusterMethod(), request)
         .thenApply(update -> {
           placementCache.offerPlacement(ReplicaPlacement.fromRecord(update.getPlacement()));
+          newestVersion.accumulateAndGet(
+              update.getVersion(),
+              BinaryOperator.maxBy(Comparator.comparingLong(ClusterVersion::getVersion)));
           return update;
         });
   }
@@ -94,7 +131,7 @@ public final class MetadataClient {
   /** Starts a call to every shard, and returns the futures by shard id. */
   public <Q, R> List<CompletableFuture<R>> callAllShards(
       MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory, Duration timeout) {
-    return IntStream.range(0, shardCount)
+    return IntStream.range(0, getShardCount())
         .mapToObj(shardId -> callShard(shardId, method, requestFactory.apply(shardId), timeout))
         .toList();
   }

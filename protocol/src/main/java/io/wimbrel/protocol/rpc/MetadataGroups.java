@@ -10,6 +10,10 @@ public final class MetadataGroups {
     return shardCount + 1;
   }
 
+  public static int countShards(int groupCount) {
+    return groupCount - 1;
+  }
+
   public static int getGroupIndex(int shardId) {
     return shardId + 1;
   }

@@ -60,7 +60,7 @@ public final class RpcPermissions {
     grant(GATEWAYS, "v1.ClusterService", "CreateSubscriber", "DeleteSubscriber");
     grant(GATEWAYS, "v1.ClusterService", "RotateSubscriberKey");
     grant(OPERATORS, "v1.ClusterService", "RegisterHosts", "UpdateHosts");
-    grant(OPERATORS, "v1.ClusterService", "UpdateSettings", "ChangeMembers");
+    grant(OPERATORS, "v1.ClusterService", "UpdateSettings", "ChangeMembers", "AddShards");
 
     grant(GATEWAYS, "v1.FeatureLevelService", "GetFeatureSupport");
 

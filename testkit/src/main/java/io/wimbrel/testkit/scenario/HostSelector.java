@@ -81,7 +81,8 @@ final class HostSelector {
   private Candidate findWorstChunk(Map<Integer, LocalHost> onlineHosts) {
     ClusterConfig config = client.getConfig();
     var files = new ArrayList<EntryHealth>();
-    for (int shardId = 0; shardId < config.shardCount(); shardId++) {
+    int shardCount = client.getView().getSnapshot().getShardCount(config);
+    for (int shardId = 0; shardId < shardCount; shardId++) {
       var request =
           WorstFilesRequest.newBuilder()
               .setShardId(shardId)

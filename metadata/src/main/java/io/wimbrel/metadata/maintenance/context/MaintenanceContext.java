@@ -51,7 +51,7 @@ public record MaintenanceContext(
 
   public List<Integer> listOtherShardIds(List<Shard> shards) {
     Set<Integer> excludedIds = shards.stream().map(Shard::getShardId).collect(Collectors.toSet());
-    return IntStream.range(0, config.shardCount())
+    return IntStream.range(0, cluster.getSnapshot().getShardCount(config))
         .filter(shardId -> !excludedIds.contains(shardId))
         .boxed()
         .toList();
