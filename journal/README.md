@@ -90,6 +90,7 @@ One file per decision, with its options, numbers and mistakes. Older entries des
 - [Recovery from the backup target and saved credentials](recovery-from-backup.md)
 - [Stale backup targets when every metadata node is lost](stale-backup-targets.md)
 - [One slow metadata node](slow-metadata-node.md)
+- [Adding shards to a running cluster](adding-shards.md)
 
 ## S3
 

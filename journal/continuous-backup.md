@@ -45,3 +45,9 @@ One run of `ContinuousBackupIT`, with six clients on real processes and other bu
 The mean rate fell by 0.5%, which is within the noise; CPU time rose by about 6%. Segments were 2.0 to 2.6 s apart during repair, and up to 5.3 s during the bulk load. The logs of the whole run were 319 MB, and needed no second chain.
 
 Replaying them took 33 to 34 s while the reader waited for each block, because a segment holds one group after another. With 128 MiB of read-ahead it took 19 to 22 s. That is about 60,000 chunk creations or repairs per second, so six hours at 10,000 commits/s would take an hour. Nothing starts a backup early to bound that.
+
+## Rules in detail
+
+These are the rules and constants at `f45696f3`. [The manual](../docs/backup.md) explains the model.
+
+- Raft terms and log indexes jump to the wall-clock time, or beyond the target's highest index if the clock is behind, so epochs and versions exceed every earlier value. Host and subscriber ids skip 100,000.

@@ -53,3 +53,15 @@ The model does not cover the wiring. Suspension at first had no effect, because 
 CPU time rose by 39%, 49% and 36%. Two earlier pairs, with 300,000 chunks on an overloaded machine, had shown only 28% and 8%. These short runs include the compilation in five JVMs on both sides, and almost no compaction, so plan for up to 5/3 at full size, as for disk space.
 
 Five is the default on five or more nodes. More nodes can supply the capacity, whereas with three replicas a second restart before the replacement stops repair until an operator acts.
+
+## Rules in detail
+
+These are the rules and constants at `f45696f3`. [The manual](../docs/replication.md) explains the model.
+
+A group that one more fault would stop removes a dead voter, even if no node can replace it: one of three, or one of two dead among five. The majority keeps its size, but the others can then restart. That happens after `metadata_replacement_delay_s`, and in a group of three about 3 s after the voter's process or replica has stopped. Until the removed replica has caught up again, `wimbrel metadata status` shows its phase as `changing`, and no other node should be stopped.
+
+- **With an existing disk,** a node cannot tell whether that disk is an old copy. So it first agrees with its peers on their most advanced log position, and none of them votes for a candidate behind it.
+- **With a damaged table file,** a replica raises `metadata_replica_failed` at the first failed read. It passes leadership to an intact voter, and stops while the group does not need its vote. After a temporary I/O error it returns by itself. Snapshots are verified: no backup inherits the damage, and another replica does only if no intact voter can lead.
+- **With a damaged log,** a replica notices that it has lost synced entries, and catches up like an old disk. If damaged logs, with missing voters, make up a majority, the group waits for a recovery.
+
+That check tolerates one old, empty or damaged disk per group at a time. Of five voters one may be missing, unless the others still follow it as their leader; of three, none. If more are missing and not yet [removed](../docs/replication.md#placement), the restarted replica waits for their return or a recovery, because they and its own disk may have been the only holders of a write.
