@@ -6,7 +6,7 @@ import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.Role;
-import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.rpc.RevocationPoller;
 import io.wimbrel.protocol.security.MasterKeyFiles;
 import io.wimbrel.protocol.v1.ChunkRecordOrBuilder;
 import io.wimbrel.protocol.v1.Empty;
@@ -142,8 +142,9 @@ public final class MasterKeyRing {
     var pendingCount = new AtomicInteger(nodes.size());
     for (Endpoint node : nodes) {
       var _ =
-          Rpcs.callUnary(
-                  caller.transport().getChannel(node, Role.METADATA),
+          RevocationPoller.callAndMergeRevocations(
+                  caller.transport(),
+                  node,
                   MasterKeyServiceGrpc.getGetMasterKeysMethod(),
                   Empty.getDefaultInstance(),
                   MasterKeyLists.FETCH_TIMEOUT)

@@ -8,7 +8,6 @@ import io.grpc.Status;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.protocol.config.Endpoint;
-import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.CallRelayServiceGrpc;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.RelayedRequest;
@@ -60,11 +59,8 @@ public final class RelayService extends CallRelayServiceGrpc.CallRelayServiceImp
             ? MetadataClient.DEFAULT_TIMEOUT
             : Duration.ofNanos(deadline.timeRemaining(TimeUnit.NANOSECONDS));
     try {
-      return Rpcs.callUnary(
-              transport.getChannel(target, Role.METADATA),
-              method,
-              Empty.parseFrom(request.getRequest()),
-              timeout)
+      return RevocationPoller.callAndMergeRevocations(
+              transport, target, method, Empty.parseFrom(request.getRequest()), timeout)
           .exceptionally(error -> {
             // The cause that marks a transport failure as retryable is not sent to the caller.
             Status status = Rpcs.getStatus(error);

@@ -1,5 +1,7 @@
 package io.wimbrel.protocol.rpc;
 
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.Role;
@@ -24,7 +26,6 @@ public final class RevocationPoller {
   private final RpcTransport transport;
   private final PlacementCache placementCache;
   private final Endpoint ownAddress;
-  private final RevocationSet revocations;
   private final List<Endpoint> remainingNodes = new ArrayList<>();
 
   public RevocationPoller(
@@ -32,7 +33,6 @@ public final class RevocationPoller {
     this.ownAddress = ownAddress;
     this.transport = transport;
     this.placementCache = placementCache;
-    revocations = transport.getRevocations();
   }
 
   /** Blocks until a majority of the nodes has answered or every call has ended, for at most 2 s. */
@@ -71,13 +71,42 @@ public final class RevocationPoller {
       return CompletableFuture.completedFuture(true);
     }
     return CompletableFuture.completedFuture(node)
-        .thenCompose(_ ->
-            Rpcs.callUnary(
-                transport.getChannel(node, Role.METADATA),
-                NodeAccessServiceGrpc.getGetRevocationsMethod(),
-                RevocationDigest.newBuilder().setDigest(revocations.getDigest()).build(),
-                TIMEOUT))
-        .thenAccept(revocations::addRevocations)
+        .thenCompose(_ -> mergeRevocations(transport, node, TIMEOUT))
         .handle((_, error) -> error == null);
+  }
+
+  /**
+   * Calls a metadata node, and completes only after transport has that node's revocations and is
+   * closing their connections. A process that was paused or partitioned during a revocation could
+   * otherwise pass a secret of the following rotation to the revoked node.
+   */
+  public static <Q, R> CompletableFuture<R> callAndMergeRevocations(
+      RpcTransport transport,
+      Endpoint node,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      Duration timeout) {
+    return Rpcs.callUnary(transport.getChannel(node, Role.METADATA), method, request, timeout)
+        .thenCompose(response ->
+            mergeRevocations(transport, node, timeout)
+                .handle((_, error) -> {
+                  // A build below feature level 4 has no revocations.
+                  if (error != null
+                      && Rpcs.getStatus(error).getCode() != Status.Code.UNIMPLEMENTED) {
+                    throw Rpcs.getStatus(error).asRuntimeException();
+                  }
+                  return response;
+                }));
+  }
+
+  private static CompletableFuture<Void> mergeRevocations(
+      RpcTransport transport, Endpoint node, Duration timeout) {
+    RevocationSet revocations = transport.getRevocations();
+    return Rpcs.callUnary(
+            transport.getChannel(node, Role.METADATA),
+            NodeAccessServiceGrpc.getGetRevocationsMethod(),
+            RevocationDigest.newBuilder().setDigest(revocations.getDigest()).build(),
+            timeout)
+        .thenAccept(revocations::addRevocations);
   }
 }

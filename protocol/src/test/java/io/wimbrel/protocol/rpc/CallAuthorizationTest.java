@@ -234,6 +234,22 @@ class CallAuthorizationTest {
   }
 
   @Test
+  void relaysNoResponseToCallerThatOnlyTheTargetKnowsAsRevoked() throws IOException {
+    RelayedRequest request = wrapRequest(POLL_METHOD, FULL_POLL);
+    RpcTransport relay = openTransport(Role.METADATA, "relay");
+    var nodes = new PlacementCache(relay, List.of(address), Sites.NONE);
+    address = findFreeEndpoint();
+    relay.startServer(address, List.of(new RelayService(relay, nodes)));
+    RpcTransport caller = openTransport(Role.GATEWAY, "caller");
+    assertThat(callRelay(caller, request)).isEqualTo(Status.Code.OK);
+
+    server.getRevocations().addRevocations(signRevocation(directory, "caller"));
+
+    assertThat(callRelay(caller, request)).isEqualTo(Status.Code.UNAVAILABLE);
+    assertThat(relay.getRevocations().isRevoked("caller")).isTrue();
+  }
+
+  @Test
   void ignoresRevocationThatTheAuthorityDidNotSign(@TempDir Path otherDirectory) {
     Credentials.createCredentials(otherDirectory, List.of());
     var renamed = signRevocation(directory, "old").toBuilder();
