@@ -8,6 +8,8 @@ All machines are AMD EPYC VMs on hosts with other tenants, with 8 cores unless n
 
 [The baseline](full-size-baseline.md) has the runs. `emergency-500` took 106.4 s. On one machine, `outage-400` took 17.4, 15.6 and 15.5 s (1.24 to 1.31 times `limit_s`), `outage-1000` 50.8, 53.7 and 50.4 s, `skewed-links` 60.8 s, `bad-sources` 82.3 s, and `critical-backlog` 35.8 s. `routine-repair` took 55.6 s, and moved 4.6 bytes per rebuilt byte.
 
+At `17b417e8`, with the product-matrix code but before [the first wave's fixes](first-wave.md), `outage-400` took 8.2, 7.8 and 7.7 s, `outage-1000` 22.4, 21.2 and 22.3 s, and `skewed-links` 30.2, 32.0 and 29.9 s. The last two were shortened to 35 and 50 s.
+
 ## Wide-area links
 
 The *reference cluster* runs `scenarios/wide-area/` as [distributed scenarios](../docs/distributed-scenarios.md), with 768 KiB pieces and `repair_threshold` 25. It has 100 one-core host VMs, 10 two-core worker VMs and four VMs for the other roles. TCP uses BBR at an MTU of 60,000. In `restore-peak` the clients run on the gateway's VM.
