@@ -61,3 +61,13 @@ In the last run, a quarter of the slow hosts' answers missed the first wave's su
 That is little evidence, since runs with 400 ms ranged from 7.4 to 8.8 s. We chose 800 ms because the slow links were least used at full size, where more queries arrive together. It costs 400 ms to a repair with a source whose failure is not yet detected.
 
 None of this has run on 5,000 hosts.
+
+## On one machine
+
+Alternating runs on an idle VM, three scenarios at once on 10 or 11 cores each. The newer build also has the [changes to the scheduler](dispatch-at-full-size.md). The runs were shortened to 20, 32 and 42 s, and all passed.
+
+| Scenario | d0f2f515, s | 84814af0, s |
+| --- | --- | --- |
+| `outage-400` | 8.4 (preempted); 7.8; 7.9 | 7.4; 7.2; 7.8 |
+| `outage-1000` | 22.9 (preempted); 22.2; 22.8 | 22.2; 21.6; 22.5 |
+| `skewed-links` | 31.0; 30.8; 31.1 | Over 32; 30.5; 30.9 |

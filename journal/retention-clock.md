@@ -25,7 +25,7 @@ Each command carries the leader's term and monotonic clock, and an idle leader p
 - **The duration comes from the client's clock.** With the leader's, a clock that is 29 days ahead would turn 30 days into one. The gateway takes the earlier of its own time and the signed `x-amz-date`; for a presigned URL, only its own. A default retention is a duration already.
 - **A restore** returns the sum and the deadlines to the same earlier state.
 
-Lifecycle rules use the third option, at twice the real rate. They promise no exact time, and objects from before the upgrade have no deadline. A forward jump that lasts a day expires objects a day early, not a year. A write under a clock that jumped back ages from the shard's time.
+Lifecycle rules use the third option, at 1.01 times the real rate. They promise no exact time, and objects from before the upgrade have no deadline. The first rate was 2, and [an independent check](version-audit.md) saw objects with a lifetime of 120 s deleted after 80 s. Now a jump takes at most 1% of a lifetime, but the delay from a day of downtime takes 100 days to vanish. A write under a clock that jumped back ages from the shard's time.
 
 ## Measurement
 

@@ -53,7 +53,7 @@ Open:
 
 - **A forward clock jump of up to a day is billed.** 25 s at +20 hours added 42 million byte-hours for 2 MiB. Billing then pauses until real time catches up, so the excess remains only for data that is deleted meanwhile. `BillingTableTest` has the expected failure.
 - **The PUT of a crashed gateway keeps its quota for a day.** 220 MB of a 250 MB PUT counted toward a quota of 300 MB, no listing showed them, and the retry got `QuotaExceeded`. `OwnerTableTest` has the expected failure.
-- **A forward clock jump expires objects early,** after as little as half of their lifetime: objects with 120 s were gone after 75 and 80 s. This is [the chosen design](retention-clock.md).
+- **A forward clock jump expires objects early,** after as little as half of their lifetime: objects with 120 s were gone after 75 and 80 s. [The rate of catching up](retention-clock.md) has since been lowered from 2 to 1.01; only a unit test checked that.
 
 ## Not checked
 

@@ -22,7 +22,10 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -37,6 +40,7 @@ import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Uses versions, locks and lifecycle rules on a real cluster. Each test has a new subscriber. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class VersioningIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -138,7 +142,9 @@ class VersioningIT {
     }
   }
 
+  /** Runs last, because its downtime delays the lifecycle rules of the shards. */
   @Test
+  @Order(Integer.MAX_VALUE)
   void noncurrentVersionAndItsRetentionSurviveRepairCollectionAndRestore() {
     client.createBucket(request -> request.bucket(bucket).objectLockEnabledForBucket(true));
     Instant retainUntil = Instant.now().plus(Duration.ofDays(1)).truncatedTo(ChronoUnit.SECONDS);

@@ -18,8 +18,11 @@ record ShardClock(ApplyContext context) {
   /** Bounds the effect of a monotonic clock that jumps, as that of a migrated machine can. */
   static final long MAX_STEP_MS = 5000;
 
-  /** After downtime, lifecycle rules catch up with the wall clock at this multiple of real time. */
-  private static final int MAX_SLEW_FACTOR = 2;
+  /**
+   * Lifecycle rules catch up with the wall clock by 1 ms in this many. Downtime looks like a wall
+   * clock that jumped, so this also bounds how early they delete.
+   */
+  private static final int SLEW_INTERVAL_MS = 100;
 
   /** Returns the time against which lifecycle rules compare ages. */
   static long getLifecycleTimeMs(ShardCounters counters, long wallTimeMs) {
@@ -45,11 +48,13 @@ record ShardClock(ApplyContext context) {
       clock.setLastReading(reading);
     } else if (reading.getLeaderTerm() == last.getLeaderTerm() && stepMs > 0) {
       long slewedMs = clock.getSlewedTimeMs();
+      long elapsedMs = clock.getElapsedMs() + stepMs;
+      long maxSlewMs = elapsedMs / SLEW_INTERVAL_MS - clock.getElapsedMs() / SLEW_INTERVAL_MS;
       clock
           .setLastReading(reading)
-          .setElapsedMs(clock.getElapsedMs() + stepMs)
+          .setElapsedMs(elapsedMs)
           .setSlewedTimeMs(
-              Math.clamp(context.proposedAtMs, slewedMs, slewedMs + MAX_SLEW_FACTOR * stepMs));
+              Math.clamp(context.proposedAtMs, slewedMs, slewedMs + stepMs + maxSlewMs));
     }
   }
 

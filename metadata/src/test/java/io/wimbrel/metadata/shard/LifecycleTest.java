@@ -108,12 +108,12 @@ class LifecycleTest extends VersionFixture {
   }
 
   @Test
-  void forwardJumpOnlyDoublesTheRateOfAging() {
+  void forwardJumpRaisesTheRateOfAgingByOnePercent() {
     setRule(createRule().setExpirationDays(2));
     putVersion("a");
     shard.time = shard.time.plus(Duration.ofDays(3650));
 
-    runPassAfter(DAY_S - 1);
+    runPassAfter(2 * DAY_S * 100 / 101);
     assertThat(listIds("a")).hasSize(1);
     runPassAfter(1);
     assertThat(listIds("a")).isEmpty();
