@@ -140,6 +140,7 @@ One file per decision, with its options, numbers and mistakes. Older entries des
 - [Faults with pieces large enough for both codes](generated-emergencies.md)
 - [Independent check of continuous backup, recoding and the upgrade](check-backups-and-recoding.md)
 - [Audit of versions, locks, key rights and bills](version-audit.md)
+- [An independent check of revocation and key rotation](eviction-check.md)
 - [The bucket and checksum tests of ceph/s3-tests](s3-tests-buckets.md)
 - [The version, lock, lifecycle and condition tests of ceph/s3-tests](s3-tests-versions.md)
 
