@@ -9,6 +9,7 @@ Each file records one bug: its finder, cause, fix, cost and test, or why it is o
 - [Tests were eased without a recorded reason](bug-eased-tests.md)
 - [Early expiry can delete pieces that a running download names](bug-expiry-ignores-downloads.md)
 - [No run at 1,000 machines has a checked history](bug-full-scale-unchecked.md)
+- [One repair downloaded three sub-blocks too many](bug-repair-adds-a-source-once.md)
 - [A host decided how long a transfer waited for it](bug-host-sets-own-hedge-delay.md)
 - [Faults push metadata reads above 4 per repair](bug-read-bound-under-faults.md)
 - [Repair stalled on slow links](bug-slow-link-stalls.md)

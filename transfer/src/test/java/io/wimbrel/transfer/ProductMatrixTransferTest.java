@@ -199,8 +199,7 @@ class ProductMatrixTransferTest {
         .containsExactlyInAnyOrder(
             tuple(3, fault != Fault.MISSING), tuple(4, fault != Fault.MISSING));
     assertThat(listBuiltIndexes(result)).containsExactly(0, 1, 2, 3, 4);
-    // A busy machine can make one more source suspect. Without reuse, it would be over 13 pieces.
-    assertThat(getDownloadedPieces()).isLessThan(5 * 15 / 9.0 + 1);
+    assertThat(getDownloadedPieces()).isLessThan(5 * 14 / 9.0 + 1);
     fixture.takeOffline(record, 10, 30);
     assertThat(fixture.readChunk(record)).isEqualTo(PLAINTEXT);
   }
