@@ -50,7 +50,7 @@ A host of unknown rate now gets the lower quartile of the known ones. The simula
 | Only the quartile | 8.9 | 2.4 | 4.7 |
 | Both | 8.3 | 2.4 | 4.5 |
 
-In the last run, a quarter of the slow hosts' answers missed the first wave's surveys, which end after 400 ms. Each missing answer costs a sub-block from every other source. So a chunk at risk now waits up to 800 ms. A third cluster, whose processors lacked AVX-512, ran 445e3eb0 with both timeouts:
+In the last run, a quarter of the slow hosts' answers missed the first wave's surveys, which end after 400 ms. Each missing answer costs a sub-block from every other source. So a chunk at risk now waits up to 800 ms. A third cluster, whose processors lacked AVX-512, ran a build near 445e3eb0 with both timeouts:
 
 | Survey timeout, ms | Time to safety, s | 90% safe, s | Detection, s | Pieces downloaded per chunk at 19 |
 | --- | --- | --- | --- | --- |

@@ -80,7 +80,7 @@ Ninety percent were safe after 8.8 s, of which detection took 3. The last tenth 
 
 The remaining budget of 186 core-hours did not allow 500 machines. Three clusters with 36 host machines and 13 workers used 63. [The replayed outage](first-wave.md) took 7.5 to 8.2 s on them. The emergency ran twice, with both leaders and a worker killed after 25 s instead of 50. Both runs passed their checks, without a failed request.
 
-| | e56670d3 | 445e3eb0, without AVX-512 |
+| | e56670d3 | Near 445e3eb0, without AVX-512 |
 | --- | --- | --- |
 | Chunks at risk | 30,550 | 30,493 |
 | Time to safety; `plan_limit_s` | 54.4; 48.0 | 55.3; 48.2 |

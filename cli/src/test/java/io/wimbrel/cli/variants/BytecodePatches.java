@@ -89,6 +89,9 @@ public final class BytecodePatches {
               if (element instanceof ConstantInstruction constant
                   && constant.constantValue().equals(oldValue)) {
                 code.loadConstant(newValue);
+              } else if (element instanceof ConstantInstruction constant
+                  && constant.constantValue().equals((long) oldValue)) {
+                code.loadConstant((long) newValue);
               } else {
                 code.with(element);
               }

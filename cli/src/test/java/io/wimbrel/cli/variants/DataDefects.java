@@ -63,7 +63,7 @@ final class DataDefects {
 
   /** Each repair also moves one live piece, and deletes the old copy when it begins. */
   static NodeContext deleteBeforeConfirmation(NodeContext context) {
-    ClusterView view = ClusterView.start(context.metadata());
+    ClusterView view = ClusterView.start(context.metadata(), ClusterView.Scope.SETTINGS_AND_HOSTS);
     NettyHostClient hosts = NettyHostClient.open(context);
     return new RpcRewriter()
         .rewriteResponses(

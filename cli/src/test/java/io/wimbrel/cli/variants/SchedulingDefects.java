@@ -89,6 +89,8 @@ final class SchedulingDefects {
   static NodeContext removeQueueBound(NodeContext context) {
     BytecodePatches.replaceConstant(
         "io.wimbrel.scheduler.UploadHeap", "getFreeCapacity", 1000, Integer.MAX_VALUE);
+    BytecodePatches.replaceConstant(
+        "io.wimbrel.scheduler.ShardPoller", "prepareRefill", 1000, Integer.MAX_VALUE);
     return openReadGate().openContext(context);
   }
 
